@@ -86,6 +86,27 @@ def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
     hopstep.shutdown()
 
 
+@pytest.fixture(scope="session")
+def _evictions_seen() -> list[str]:
+    return []
+
+
+@pytest.fixture(autouse=True)
+def _no_eviction(request: pytest.FixtureRequest, _evictions_seen: list[str]) -> Iterator[None]:
+    """An eviction would otherwise show only in a later test, as a task on the wrong node."""
+    if "shared_cluster" not in request.fixturenames:
+        yield
+        return
+    cluster = request.getfixturevalue("shared_cluster")
+    yield
+    logs = {name: (cluster.data_dir(name) / "node.log").read_text() for name in cluster.names}
+    lines = [line for log in logs.values() for line in log.splitlines() if "evicted" in line]
+    if new := [line for line in lines if line not in _evictions_seen]:
+        _evictions_seen += new
+        ends = "\n".join(f"{name}:\n{log[-2000:]}" for name, log in logs.items())
+        pytest.fail(f"a node of the shared cluster was evicted: {new[0]}\n{ends}", pytrace=False)
+
+
 @pytest.fixture
 def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
     """Starts clusters that the test may harm, and connects to them unless `connect=False`."""

@@ -221,6 +221,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
 pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
     match alarm {
         Alarm::Fence(session) => fence::open_fence(rt, session),
+        Alarm::Releases => crate::steps::releases::release_some(rt),
         Alarm::LastWord(task) => rt.owner.unblock(task),
         Alarm::Clock(session) => permits::tell_time_if_paused(rt, session),
         Alarm::Show(id) => {

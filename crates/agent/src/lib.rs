@@ -52,6 +52,7 @@ pub struct Agent {
     unsettled: VecDeque<holds::Timed>,
     stalls: race::Stalls,
     stepping: steps::stepping::Stepping,
+    releases: steps::releases::Releases,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
     probes: Vec<holds::showing::Probe>,
@@ -105,6 +106,7 @@ impl Agent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Alarm {
     Fence(PeerId),
+    Releases,
     LastWord(TaskId),
     Clock(PeerId),
     Order(u64),

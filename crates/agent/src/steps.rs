@@ -7,6 +7,7 @@ pub(crate) mod halt;
 pub(crate) mod job_steps;
 pub(crate) mod needs;
 pub(crate) mod permits;
+pub(crate) mod releases;
 pub(crate) mod stepping;
 pub(crate) mod stops;
 pub(crate) mod stored;

@@ -22,7 +22,7 @@ use crate::runtime::Host;
 use crate::send::{notify, route_to, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt, change_task, tasks_where};
 use crate::steps::fence::{Fence, LAST_WORD};
-use crate::steps::{follow, halt, stepping};
+use crate::steps::{follow, halt, releases, stepping};
 use crate::{adoption, attach, marking};
 
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
@@ -205,6 +205,7 @@ fn send_config(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
 
 /// Makes the session known to a worker's tracer.
 pub(crate) fn introduce(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
+    releases::release_now(rt, worker);
     let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
     subscription.used_at = Some(rt.now);
     if let Entry::Vacant(unknown) = subscription.tracers.entry(worker) {
@@ -264,9 +265,8 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     twin_jobs::end_guards(rt, session);
     let Some(subscription) = rt.agent.sessions.remove(&session) else { return };
     rt.host.hold_open(session, false);
-    for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
-        unmark_attempt(rt, ticket);
-    }
+    let marked = attempts_where(rt, |state| state.is_marked_by(session));
+    marked.iter().for_each(|ticket| unmark_attempt(rt, *ticket));
     if rt.agent.naming_stops.contains(&session) {
         copies::review_attempts_of(rt, session);
     }
@@ -280,17 +280,28 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     rt.agent.arming.retain(|(owner, _), _| *owner != session);
     adoption::end_adoptions(rt, session);
     subscription.waiting.into_iter().for_each(|ticket| stop_awaiting_config(rt, ticket));
-    for &worker in subscription.tracers.keys() {
-        tell_tracer(rt, worker, ToTracer::End { session });
-    }
-    let lane = LaneId::Session(session);
-    for worker in workers::workers_where(rt, |worker| worker.lane == lane && worker.alive > 0) {
-        tell_tracer(rt, worker, ToTracer::End { session });
-    }
-    for worker in workers::workers_where(rt, |worker| worker.lane == lane) {
-        workers::set_aside(rt, worker);
-    }
+    end_tracing(rt, session, subscription.tracers.into_keys(), &marked);
     attach::resume_attaches(rt);
+}
+
+fn end_tracing(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    tracers: impl Iterator<Item = WorkerId>,
+    marked: &[Ticket],
+) {
+    let own = workers::workers_where(rt, |worker| worker.lane == LaneId::Session(session));
+    let mut to_tell = BTreeSet::from_iter(tracers.chain(own.iter().copied()));
+    // These will run no more tasks.
+    own.iter().filter(|id| rt.workers[id].alive == 0).for_each(|id| _ = to_tell.remove(id));
+    for &ticket in marked {
+        if let Some(worker) = releases::paused_worker(rt, ticket).filter(|it| to_tell.remove(it)) {
+            releases::queue(rt, worker, ticket, ToTracer::End { session });
+        }
+    }
+    to_tell.into_iter().for_each(|worker| tell_tracer(rt, worker, ToTracer::End { session }));
+    releases::release_some(rt);
+    own.into_iter().for_each(|worker| workers::set_aside(rt, worker));
 }
 
 pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {

@@ -133,11 +133,13 @@ impl Host for NodeHost {
         self.workers.pid(worker).and_then(state_of) == Some('T')
     }
 
+    fn is_computing(&self, worker: WorkerId) -> bool {
+        let stats = of_each_thread(self.workers.pid(worker), "stat");
+        stats.filter_map(|stat| state_in(&stat)).any(|state| matches!(state, 'R' | 'D'))
+    }
+
     fn has_subprocesses(&self, worker: WorkerId) -> bool {
-        let threads = self.workers.pid(worker).and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
-        let threads = threads.into_iter().flatten().flatten();
-        let lists: String =
-            threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+        let lists: String = of_each_thread(self.workers.pid(worker), "children").collect();
         lists.split_whitespace().filter_map(|pid| state_of(pid.parse().ok()?)).any(|state| state != 'Z')
     }
 
@@ -227,5 +229,18 @@ impl Host for NodeHost {
 
 /// The letter by which the kernel says what a process is doing.
 fn state_of(pid: i32) -> Option<char> {
-    fs::read_to_string(format!("/proc/{pid}/stat")).ok()?.rsplit_once(") ")?.1.chars().next()
+    state_in(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)
+}
+
+fn state_in(stat: &str) -> Option<char> {
+    stat.rsplit_once(") ")?.1.chars().next()
+}
+
+fn of_each_thread(pid: Option<i32>, file: &str) -> impl Iterator<Item = String> {
+    let threads = pid.and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
+    threads
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(move |it| fs::read_to_string(it.path().join(file)).ok())
 }

@@ -76,6 +76,11 @@ pub trait Host: Sized {
         false
     }
 
+    /// Whether any of the worker's threads has a core or waits for one.
+    fn is_computing(&self, _worker: WorkerId) -> bool {
+        false
+    }
+
     /// Whether a process that the worker's tasks have started is still running.
     fn has_subprocesses(&self, _worker: WorkerId) -> bool {
         false

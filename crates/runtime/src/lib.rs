@@ -278,6 +278,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
+            Alarm::Exits => workers::retire_some(self),
             Alarm::Warming => warming::look_again(self),
             Alarm::Warmed(node, client) => warming::stop_awaiting(self, node, client),
             Alarm::Leftovers => objects::release_leftovers(self),

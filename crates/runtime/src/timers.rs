@@ -42,6 +42,7 @@ pub enum Alarm<A> {
     Pieces,
     Arguments,
     Reap,
+    Exits,
     Warming,
     /// The node has had its time to get warm for the client.
     Warmed(PeerId, u64),

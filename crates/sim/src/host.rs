@@ -37,6 +37,8 @@ pub struct SimHost {
     pub backlog: usize,
     /// For scenes: what its fork servers have been taught.
     pub lessons: Vec<Lesson>,
+    /// For scenes.
+    pub are_workers_computing: bool,
 }
 
 pub fn identity() -> Identity {
@@ -71,6 +73,7 @@ impl SimHost {
             routes: BTreeMap::new(),
             backlog: 0,
             lessons: Vec::new(),
+            are_workers_computing: false,
         }
     }
 }
@@ -150,6 +153,10 @@ impl Host for SimHost {
 
     fn learn(&mut self, _: &Profile, _: hopstep_protocol::Needs, lesson: Lesson) {
         self.lessons.push(lesson);
+    }
+
+    fn is_computing(&self, _: WorkerId) -> bool {
+        self.are_workers_computing
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

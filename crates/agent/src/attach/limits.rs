@@ -17,7 +17,7 @@ use crate::runtime::Host;
 use crate::send::{cancel_alarm, fail_step, notify, set_alarm, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, route_of, tasks_where};
 use crate::steps::fence::{self, Release};
-use crate::steps::follow;
+use crate::steps::{follow, releases};
 use crate::{Alarm, marking, subscriptions};
 
 const DETACHED_REMEMBERED: usize = 1024;
@@ -205,6 +205,7 @@ pub(crate) fn detach(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
             detach_attempt(rt, session, ticket);
         }
     }
+    releases::release_some(rt);
     let is_production = |it: &hopstep_protocol::debug::Marker| it.route.session == session && !it.is_own;
     for task in tasks_where(rt, |it| it.spec.job == job && it.debug.marker().is_some_and(is_production)) {
         let Some(owned) = rt.owner.get(&task) else { continue };
@@ -229,5 +230,8 @@ fn detach_attempt(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) 
     }
     let worker = rt.executor[&ticket].worker();
     subscriptions::let_attempt_go(rt, session, ticket);
-    worker.into_iter().for_each(|worker| tell_tracer(rt, worker, ToTracer::Untrace(ticket)));
+    match releases::paused_worker(rt, ticket) {
+        Some(worker) => releases::queue(rt, worker, ticket, ToTracer::Untrace(ticket)),
+        None => worker.into_iter().for_each(|worker| tell_tracer(rt, worker, ToTracer::Untrace(ticket))),
+    }
 }

@@ -9,13 +9,14 @@
 //! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
 //! A job's limit on pauses cuts that wait short, and so the word too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Motion, Notice, Reason, StepId, StopId, ToTracer};
 use hopstep_protocol::timing::{ADRIFT_AFTER, ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::executor::AttemptState;
+use hopstep_runtime::view::workers::{NEXT_TURN, take_turn};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::adoption::orphans;
@@ -235,7 +236,7 @@ pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
     let is_assured = clock < fence.sure_until;
     let is_fenced = |release: &Release| !(is_sure || is_assured && can_be_vouched_for(release));
     let steps = fence.waiting.iter().filter_map(Release::step);
-    let mut overdue: Vec<_> = steps.filter(|step| fence.permits.is_overdue(*step, clock)).collect();
+    let mut overdue: BTreeSet<_> = steps.filter(|step| fence.permits.is_overdue(*step, clock)).collect();
     let must_wait = |it: &Release| is_fenced(it) || it.step().is_some_and(|step| overdue.contains(&step));
     let (waiting, free): (_, VecDeque<_>) = fence.waiting.drain(..).partition(must_wait);
     fence.waiting = waiting;
@@ -251,8 +252,26 @@ pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
         permits::tell_time(rt, session);
         overdue.into_iter().for_each(|step| notify(rt, session, Notice::Overdue(step)));
     }
+    let free = keep_back_resumes(rt, session, free);
     free.into_iter().for_each(|release| let_through(rt, session, release));
     retry_pauses(rt, session);
+}
+
+/// Those that get no turn stay behind the fence, still paused. A step never waits for one.
+fn keep_back_resumes(rt: &mut Runtime<impl Host>, session: PeerId, free: VecDeque<Release>) -> Vec<Release> {
+    let mut is_full = false;
+    let (kept, free): (Vec<_>, _) = free.into_iter().partition(|release| {
+        let Release::Move { stop, motion: Motion::Continue, .. } = release else { return false };
+        is_full = is_full
+            || stops::traced_worker(rt, session, stop.ticket)
+                .is_some_and(|it| !take_turn(rt, it, Some(stop.ticket)));
+        is_full
+    });
+    if is_full {
+        rt.agent.sessions.entry(session).and_modify(|it| it.fence.waiting.extend(kept));
+        set_alarm(rt, Alarm::Fence(session), NEXT_TURN);
+    }
+    free
 }
 
 fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {

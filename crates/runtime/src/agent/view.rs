@@ -80,5 +80,5 @@ pub mod warming {
 }
 
 pub mod workers {
-    pub use crate::workers::{drain, fork_worker, kill, set_aside, workers_where};
+    pub use crate::workers::{NEXT_TURN, drain, fork_worker, kill, set_aside, take_turn, workers_where};
 }

@@ -6,7 +6,7 @@ use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
 use hopstep_protocol::{BlobId, JobId, Mint, Needs, Ticket, WorkerId};
 
-use super::{Life, Worker, parking};
+use super::{Life, NEXT_TURN, Worker, parking, take_turn};
 use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
@@ -70,6 +70,25 @@ fn retire(rt: &mut Runtime<impl Host>, id: WorkerId) {
     }
 }
 
+/// For one of many. A single exit does not queue, or tasks that each use up a process could outrun the exits.
+fn retire_in_turn(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    rt.workers.to_retire.push_back(id);
+    if !rt.timers.is_set(Alarm::Exits) {
+        retire_some(rt);
+    }
+}
+
+pub fn retire_some(rt: &mut Runtime<impl Host>) {
+    while let Some(&id) = rt.workers.to_retire.front() {
+        if rt.workers.get(&id).is_some_and(|it| it.life == Life::Draining) && !take_turn(rt, id, None) {
+            rt.timers.set(Alarm::Exits, rt.now + NEXT_TURN);
+            return;
+        }
+        rt.workers.to_retire.pop_front();
+        retire(rt, id);
+    }
+}
+
 pub fn kill(rt: &mut Runtime<impl Host>, id: WorkerId) {
     if move_on(rt, id, Life::Killed) {
         rt.host.kill_worker(id);
@@ -88,9 +107,15 @@ fn move_on(rt: &mut Runtime<impl Host>, id: WorkerId, life: Life) -> bool {
 
 /// The worker finishes what it has started, and takes nothing more.
 pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    drain_by(rt, id, retire);
+}
+
+type Retire<H> = fn(&mut Runtime<H>, WorkerId);
+
+fn drain_by<H: Host>(rt: &mut Runtime<H>, id: WorkerId, retire: Retire<H>) {
     let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
     worker.drain();
-    close(rt, id);
+    close(rt, id, retire);
 }
 
 /// The worker says so before its task's end.
@@ -129,20 +154,20 @@ pub fn set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
     if worker.life == Life::Serving {
         (worker.is_set_aside, worker.idle_since) = (true, rt.now);
     }
-    close(rt, id);
+    close(rt, id, retire_in_turn);
 }
 
-fn close(rt: &mut Runtime<impl Host>, id: WorkerId) {
+fn close<H: Host>(rt: &mut Runtime<H>, id: WorkerId, retire: Retire<H>) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.life = worker.life.max(Life::Draining);
     worker.relist(id, &mut rt.lanes);
     if worker.alive == 0 {
-        retire_unless_set_aside(rt, id);
+        retire_unless_set_aside(rt, id, retire);
     }
     executor::take_offers_back(rt, id, MAX_OFFERS);
 }
 
-fn retire_unless_set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
+fn retire_unless_set_aside<H: Host>(rt: &mut Runtime<H>, id: WorkerId, retire: Retire<H>) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.is_set_aside = worker.is_set_aside && rt.host.has_subprocesses(id);
     if !worker.is_set_aside {
@@ -153,7 +178,7 @@ fn retire_unless_set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
 /// For a client that has gone. Its workers in sessions' lanes end too.
 pub fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
     let is_its = |worker: &Worker| worker.lane == lane || LaneId::Client(worker.profile.client) == lane;
-    workers_where(rt, is_its).into_iter().for_each(|id| drain(rt, id));
+    workers_where(rt, is_its).into_iter().for_each(|id| drain_by(rt, id, retire_in_turn));
 }
 
 pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
@@ -176,7 +201,7 @@ pub fn reap_workers(rt: &mut Runtime<impl Host>) {
         // A pause may be all that has kept its job from using them.
         let Worker { lane, life, .. } = rt.workers[&id];
         if lane.is_production() || life != Life::Serving || !rt.host.has_subprocesses(id) {
-            drain(rt, id);
+            drain_by(rt, id, retire_in_turn);
         }
     }
     if !rt.workers.table.is_empty() {
@@ -202,7 +227,7 @@ pub fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.idle_since = rt.now;
     if worker.life == Life::Draining {
-        retire_unless_set_aside(rt, id);
+        retire_unless_set_aside(rt, id, retire);
     }
 }
 

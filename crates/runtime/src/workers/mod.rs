@@ -1,5 +1,6 @@
 //! The workers: the processes of this node, what each holds, and when each starts and ends.
 
+mod bursts;
 mod life;
 mod loaded;
 mod parking;
@@ -7,15 +8,17 @@ pub mod thrift;
 mod turns;
 mod worker;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopstep_protocol::worker::Readiness;
 use hopstep_protocol::{BlobId, ObjectId, PeerId, WorkerId};
 use rustc_hash::FxHashMap;
 
+pub use self::bursts::{NEXT_TURN, take_turn};
 pub use self::life::{
     check_stuck, drain, drain_lane, fork_worker, has_leftovers_of, kill, note_empty, note_exit, note_leaving,
-    note_subprocess, reap_workers, remove_worker, set_aside, ship_functions, workers_where,
+    note_subprocess, reap_workers, remove_worker, retire_some, set_aside, ship_functions, workers_where,
 };
 pub use self::parking::{contents_of, look_at_parked, look_soon, park};
 pub use self::turns::{Leaving, Turn, Waking};
@@ -27,6 +30,9 @@ pub struct Workers {
     table: FxHashMap<WorkerId, Worker>,
     /// How many have ever been started.
     started: u32,
+    bursts: bursts::Bursts,
+    /// Empty ones that wait their turn to exit.
+    to_retire: VecDeque<WorkerId>,
 }
 
 read_only!(Workers.table: FxHashMap<WorkerId, Worker>);
@@ -35,7 +41,8 @@ impl Workers {
     /// A client's own process counts as a worker.
     pub fn new(me: PeerId) -> Self {
         let own_process = me.is_guest().then(|| (WorkerId::CLIENT, Worker::client()));
-        Self { table: own_process.into_iter().collect(), started: 0, ending: Vec::new() }
+        let (ending, bursts, to_retire) = Default::default();
+        Self { table: own_process.into_iter().collect(), started: 0, ending, bursts, to_retire }
     }
 
     pub fn count_started(&self) -> u32 {

@@ -92,14 +92,15 @@ fn an_earlier_attempts_task_stands_still_at_the_end_of_its_step() {
     assert!(stands_still(&mut bench, copy, &[]));
 }
 
-/// An expected failure. The retry has yet to make this call, so nothing tells it from the paused one with another time.
+/// The retry has yet to make this call, so nothing tells it from the paused one with another time.
 #[test]
-fn an_earlier_attempts_later_call_of_the_function_still_has_its_timers_stopped() {
+#[should_panic(expected = "open bug")]
+fn an_earlier_attempts_later_call_of_the_function_keeps_its_timers() {
     let (mut bench, mut other) = (Bench::new(), who(2, N2));
     pause(&mut bench, &retried());
     (other.task.origin, other.fingerprint) =
         (1, Fingerprint { turn: 2, digest: 2, ..Fingerprint::default() });
-    assert!(stands_still(&mut bench, other, &[]));
+    assert!(!stands_still(&mut bench, other, &[]), "open bug: its timers are stopped");
 }
 
 /// An expected failure. The timers of a launch that asks are stopped, though nobody will read this one's caller.

@@ -541,14 +541,15 @@ fn a_task_is_not_adopted_while_its_twin_is_above_a_stop() {
     assert_eq!(cleared(&mut bench), [(third, None)]);
 }
 
-/// An expected failure. Nothing tells this launch from the paused task's parent with a new time among its arguments.
+/// Nothing tells this launch from the paused task's parent with a new time among its arguments.
 #[test]
-fn another_call_at_the_turn_of_a_stops_parent_still_has_its_timers_stopped() {
+#[should_panic(expected = "open bug")]
+fn another_call_at_the_turn_of_a_stops_parent_keeps_its_timers() {
     let (mut bench, chain) = orphaned(&[1], at_turn(1));
     let other = ask(&mut bench, &chain[..2], Fingerprint { digest: 99, ..at_turn(1) }, key(&[2]));
     let stops_it =
         |it: &Command| matches!(it, Command::Configure(config) if config.replaying.contains(&other));
-    assert!(bench.sent().iter().any(|(_, it)| stops_it(it)));
+    assert!(!bench.sent().iter().any(|(_, it)| stops_it(it)), "open bug: its timers are stopped");
 }
 
 #[test]

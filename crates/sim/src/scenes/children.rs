@@ -415,9 +415,10 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
     assert!(matches!(found, Some([(_, Err(Refusal::Taken { session: SESSION, .. }))])), "{found:?}");
 }
 
-/// An expected failure. The job's owner becomes the arbiter of the stored result, and does not ask this one again.
+/// The job's owner becomes the arbiter of the stored result, and does not ask this one again.
 #[test]
-fn a_follow_still_has_two_arbiters_if_one_of_two_results_is_stored() {
+#[should_panic(expected = "open bug")]
+fn a_follow_has_one_arbiter_if_one_of_two_results_is_stored() {
     let (mut scene, third) = (Scene::new(), PeerId::node(3));
     scene.send(Vec::new(), None);
     let (worker, by) = scene.start();
@@ -430,11 +431,13 @@ fn a_follow_still_has_two_arbiters_if_one_of_two_results_is_stored() {
     scene.at(0).hear_agent(OTHER, AgentMessage::Arm { objects, token, origin: OTHER, has_value: false });
     let verdict = Verdict::Returned([boxed(Vec::new()), boxed(Vec::new())].into_iter().collect());
     scene.hear(Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
-    for (peer, index, is_for_store) in [(OTHER, 0, true), (third, 1, false)] {
+    let are_granted = [(OTHER, 0, true), (third, 1, false)].map(|(peer, index, is_for_store)| {
         scene.hear_agent(peer, AgentMessage::Claim { claim: 1, object: task.result(index), is_for_store });
         let grants = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Claimed { token: Some(_), .. }));
-        assert!(scene.sent_to(peer).any(grants));
-    }
+        scene.sent_to(peer).any(grants)
+    });
+    assert!(are_granted[0]);
+    assert!(!are_granted[1], "open bug: both readers are told to stop");
 }
 
 #[test]

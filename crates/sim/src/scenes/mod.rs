@@ -5,6 +5,7 @@ mod attaching;
 mod backups;
 mod batches;
 mod bounces;
+mod bursts;
 mod busy_parents;
 mod cells;
 mod children;
