@@ -117,7 +117,7 @@ class ActorHandle:
         return list(self._hopstep_description[1])
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, ActorHandle) and self._hopstep_ref == other._hopstep_ref
+        return isinstance(other, ActorHandle) and self._actor_id == other._actor_id
 
     def __hash__(self) -> int:
         return hash(self._hopstep_ref)
@@ -158,6 +158,9 @@ class ActorClass(metaclass=_ActorClasses):
         )
         if options.get("get_if_exists") and not name:
             raise ValueError("get_if_exists needs a name")
+        # A copy may not make it.
+        if name and options.get("get_if_exists") and _core.is_confined() and (old := _find(name)):
+            return old
         retries = {"max_task_retries": options.get("max_task_retries", 0)}
         description = (
             title,
@@ -193,11 +196,20 @@ def _was_never_made(dead: ActorHandle) -> bool:
     return False
 
 
+def _find(name: tuple[str, str]) -> ActorHandle | None:
+    found = _core.find_actor(name)
+    if found and _core.is_confined():
+        from hopstep._debugged._found_actors import FoundActor
+
+        return FoundActor(name, found[0].binary(), found[1])
+    return found and ActorHandle(*found)
+
+
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
     """The live actor of this user's that has the name."""
     namespace = namespace or _context.namespace()
-    if found := _core.find_actor((namespace, name)):
-        return ActorHandle(*found)
+    if found := _find((namespace, name)):
+        return found
     raise ValueError(f"Failed to look up actor with name {name!r} in the namespace {namespace!r}")
 
 

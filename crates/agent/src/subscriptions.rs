@@ -254,9 +254,8 @@ pub(crate) fn on_lost_worker(rt: &mut Runtime<impl Host>, worker: WorkerId) {
 /// Lets all of the session's work run on as if it had never been marked, but ends its copies. Nothing else removes its marker.
 pub(crate) fn end_session(rt: &mut Runtime<impl Host>, session: PeerId) {
     rt.agent.leases.note_end(session);
-    let tickets = attempts_where(rt, |state| state.is_marked_by(session));
+    leases::end_copies(rt, session);
     drop_subscription(rt, session);
-    executor::end_confined(rt, tickets, |worker| worker.lane == LaneId::Session(session));
 }
 
 pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {

@@ -32,7 +32,7 @@ use std::sync::mpsc::Receiver;
 
 pub use effects::{Effect, to_run};
 use rustix::process::{Resource, Rlimit, setrlimit};
-pub use store::{STORE_VARIABLE, store, sweep};
+pub use store::{STORE_VARIABLE, hold, store, sweep};
 
 /// In a confined process, the folder of its own files.
 static OWN_FILES: OnceLock<PathBuf> = OnceLock::new();

@@ -107,6 +107,9 @@ impl Host for NodeHost {
 
     fn hold_open(&mut self, session: PeerId, on: bool) {
         self.net.hold_open(session, on);
+        if !on {
+            self.workers.drop_layers(session);
+        }
     }
 
     fn set_briefing(&mut self, briefing: Vec<Message>) {

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
-use crate::fork_servers::{ForkServers, News, watch};
+use crate::fork_servers::{ForkServers, News, sweep_layers, watch};
 use crate::memory::Pids;
 use crate::rings::{Order, Place, Ring, Rings};
 use crate::stacks::Target;
@@ -28,10 +28,15 @@ struct Worker {
     place: Place,
     is_shared: bool,
     serves_session: bool,
+    is_confined: bool,
+    /// The kill goes through its fork server, and no message may come first and wake a paused thread.
+    is_killed: bool,
 }
 
 /// Dropping this kills every worker.
 pub struct Workers {
+    /// Each keeps what a session's copies have written here. It is dropped before `servers`, which sweeps.
+    layers: FxHashMap<PeerId, File>,
     pub servers: ForkServers,
     doorbell: AsyncFd<Arc<Doorbell>>,
     pub rings: Rings,
@@ -53,8 +58,9 @@ impl Workers {
     ) -> io::Result<Self> {
         let (servers, doorbell) =
             (ForkServers::new(python, output, data_dir, credential)?, watch(Arc::new(Doorbell::new()?))?);
-        let (all, places, exits, pids, yielding) = Default::default();
+        let (layers, all, places, exits, pids, yielding) = Default::default();
         Ok(Self {
+            layers,
             servers,
             rings: Rings::new(doorbell.get_ref().clone()),
             doorbell,
@@ -88,13 +94,28 @@ impl Workers {
         self.places.resize(self.places.len().max(place + 1), None);
         self.places[place] = Some(worker);
         let (is_shared, serves_session) = (profile.is_shared, session.is_some());
-        self.all.insert(worker, Worker { link: link.view(), place, is_shared, serves_session });
+        let (view, is_confined) = (link.view(), profile.confined.is_some());
+        self.all.insert(
+            worker,
+            Worker { link: view, place, is_shared, serves_session, is_confined, is_killed: false },
+        );
+        if let Some(session) = session.filter(|it| is_confined && !self.layers.contains_key(it)) {
+            // If this fails, so does the worker, which says why.
+            self.layers.extend(hopstep_confine::hold(profile.client).ok().map(|(_, held)| (session, held)));
+        }
         self.rings.order(place, Order::Add(Ring::new(worker, link)));
         self.servers.start(worker, session, profile, needs, descriptors)
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
+        self.all.entry(worker).and_modify(|it| it.is_killed = true);
         self.servers.kill(worker);
+    }
+
+    pub fn drop_layers(&mut self, session: PeerId) {
+        if self.layers.remove(&session).is_some() {
+            sweep_layers();
+        }
     }
 
     pub fn link(&self, worker: WorkerId) -> Option<&WorkerView> {
@@ -122,7 +143,9 @@ impl Workers {
         if let ToWorker::Run(offer) = &message {
             worker.link.fill_cell(offer.cell);
         }
-        self.rings.order(worker.place, Order::Tell(message));
+        if !worker.is_killed {
+            self.rings.order(worker.place, Order::Tell(message));
+        }
     }
 
     /// Adds every waiting message to `messages`, and returns the workers that ended after writing theirs.
@@ -191,7 +214,7 @@ impl Workers {
     pub async fn close(mut self) {
         self.rings.set_threads(0);
         for id in self.all.keys().copied().collect::<Vec<_>>() {
-            self.tell(id, ToWorker::Exit);
+            if self.all[&id].is_confined { self.kill(id) } else { self.tell(id, ToWorker::Exit) }
         }
         let mut limit = std::pin::pin!(tokio::time::sleep(CLEAN_UP_TIME));
         let last = limit.deadline() + CLEAN_UP_TIME;

@@ -101,6 +101,8 @@ pub enum WillChange {
 pub struct Kill {
     pub actor: TaskId,
     pub victim: Victim,
+    /// The killer's user, unless its role allows it others' actors.
+    pub killer: Option<String>,
     /// The killer's number for it.
     pub id: u64,
     /// The peers that it has come through, from the killer on.
@@ -114,6 +116,8 @@ pub enum Victim {
     PresentInstance,
     /// The one of this epoch.
     Instance(u32),
+    /// Only in an answer: the actor is another user's.
+    Spared,
 }
 
 /// Who wants a handle, and its number for the question.
@@ -253,8 +257,9 @@ pub enum ActorRequest {
     Kill {
         actor: TaskId,
         restarts: bool,
+        killer: Option<String>,
     },
-    /// Answered by `Killed`, once the `Kill` before it cannot be lost.
+    /// Answered by `Killed` once the `Kill` before it cannot be lost, or by `Spared`.
     AwaitKill {
         actor: TaskId,
         request: RequestId,
@@ -318,6 +323,7 @@ pub enum ActorReply {
     /// The name, address and resources of each.
     Nodes(Vec<(String, String, Resources)>),
     Killed,
+    Spared,
 }
 
 /// A method's call, as its instance gets it.

@@ -201,15 +201,19 @@ impl Options {
         Some(self.process.as_ref()?.confined.as_ref()?.run)
     }
 
-    /// The client and the user in whose namespace it looks for actors.
+    /// The client and the user in whose namespace it looks for actors. A kept file can name anybody, so only the role
+    /// of the copy's own user opens another's.
     pub fn namer(&self) -> (u64, SmolStr) {
-        let original = self.process().confined.as_ref().and_then(|it| it.namer.clone());
-        original.unwrap_or_else(|| (self.tenant.client, self.tenant.user.clone()))
+        let Tenant { client, user, is_engineer, .. } = &self.tenant;
+        match self.process().confined.as_ref().and_then(|it| it.namer.clone()) {
+            Some((client, _)) if *is_engineer => (client, user.clone()),
+            original => original.unwrap_or_else(|| (*client, user.clone())),
+        }
     }
 
-    /// Its effects must be told from any other task's, so it shares no process.
+    /// Its effects must be told from any other task's, so it shares no process. It reserves no memory.
     pub fn confine(&mut self, confinement: Confinement) {
-        self.change_process(|process| (process.confined, process.shared) = (Some(confinement), false));
+        self.change_process(|it| (it.confined, it.shared, it.memory) = (Some(confinement), false, 0));
     }
 
     pub fn set_labels(&mut self, labels: Labels) {

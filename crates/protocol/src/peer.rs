@@ -147,6 +147,8 @@ pub enum Message {
     },
     Title(ObjectId, TitleMessage),
     Echo(Box<Echo>),
+    /// Between nodes: this client's confined run is over, and why if it was not told to end.
+    EndRun(Box<((u64, u64), Option<String>)>),
     /// To an owner: whether the task, or one below it, has returned and waits for its children.
     Joining(TaskId, bool),
     Unread(Box<UnreadMessage>),

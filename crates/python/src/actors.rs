@@ -2,12 +2,13 @@
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest, CPU, Life, Name, Part, Resources, Sought};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId};
-use hopstep_protocol::{BlobId, Call, Function, Options, Payload};
+use hopstep_protocol::{BlobId, Call, Function, Options, Payload, Role, TASK_USER_VARIABLE};
+use pyo3::exceptions::PyPermissionError;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
 use crate::function::RemoteFunction;
-use crate::link::{Caller, Slot};
+use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
 use crate::refs::ObjectRef;
 use crate::worker::mailbox;
@@ -23,6 +24,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(client_id, module),
         wrap_pyfunction!(create_actor, module),
         wrap_pyfunction!(find_actor, module),
+        wrap_pyfunction!(is_confined, module),
         wrap_pyfunction!(kill_actor, module),
         wrap_pyfunction!(life_of, module),
         wrap_pyfunction!(node_resources, module),
@@ -133,10 +135,28 @@ fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()
     let actor = handle.live_id()?.0;
     #[cfg(feature = "debugger")]
     crate::debug::confined::before_kill(py, actor)?;
-    handle.link.send(FromWorker::Actors(Box::new(ActorRequest::Kill { actor, restarts })));
-    match Caller::on(handle.link.clone()).ok().filter(|caller| caller.live_ticket(py).is_ok()) {
-        Some(caller) => ask(py, &caller, |request| ActorRequest::AwaitKill { actor, request }).map(drop),
-        None => Ok(()),
+    let caller = Caller::on(handle.link.clone()).ok();
+    let killer = match (&handle.link.port, caller.as_ref().and_then(|it| it.attempt.as_ref())) {
+        (Port::Client(client), _) => {
+            Some(client.identity()).filter(|it| it.role == Role::Engineer).map(|it| it.user.clone())
+        }
+        (_, Some(attempt)) => attempt.tenant.is_engineer.then(|| attempt.tenant.user.to_string()),
+        (_, None) => std::env::var(TASK_USER_VARIABLE).ok(),
+    };
+    handle.link.send(FromWorker::Actors(Box::new(ActorRequest::Kill { actor, restarts, killer })));
+    let Some(caller) = caller.filter(|caller| caller.live_ticket(py).is_ok()) else { return Ok(()) };
+    match ask(py, &caller, |request| ActorRequest::AwaitKill { actor, request })? {
+        ActorReply::Spared => Err(PyPermissionError::new_err(format!("actor {actor} is another user's"))),
+        _ => Ok(()),
+    }
+}
+
+/// Whether this process runs a copy or a reopened record.
+#[pyfunction]
+fn is_confined() -> bool {
+    cfg_select! {
+        feature = "debugger" => crate::debug::confined::is_confined(),
+        _ => false,
     }
 }
 

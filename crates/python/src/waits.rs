@@ -359,7 +359,7 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
 /// Cancels the task behind a ref, and what it launched if `recursive`. A task that has ended keeps its result.
 #[pyfunction]
 #[pyo3(signature = (object_ref, *, force=false, recursive=true))]
-pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+pub fn cancel(_py: Python<'_>, object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
     if force && object_ref.is_of_method.load(Relaxed) {
         return Err(PyValueError::new_err(
             "force=True cannot cancel an actor's method, as it would end the actor: use kill() for that",
@@ -367,6 +367,8 @@ pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<
     }
     let cancel_mode = CancelMode { is_forced: force, keeps_children: !recursive };
     let id = object_ref.id_to_read()?;
+    #[cfg(feature = "debugger")]
+    crate::debug::confined::before_cancel(_py, id)?;
     object_ref.link.send(if cancel_mode == CancelMode::default() {
         FromWorker::Cancel(id)
     } else {

@@ -90,6 +90,7 @@ impl<H: Host> Runtime<H> {
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),
             Message::CancelBelow(tasks) => executor::cancel_below(self, from, tasks),
+            Message::EndRun(end) => executor::take_end_of_run(self, from, *end),
             Message::Departed(jobs) => executor::take_departure(self, from, jobs),
             Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
             Message::JobRequest(request) => saved::relay_job_request(self, from, request),

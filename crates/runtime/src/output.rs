@@ -25,7 +25,9 @@ pub(crate) fn print(
     if matches!(stream, Stream::Stdout | Stream::Stderr | Stream::Logged) {
         let (call, job, time) = (&attempt.spec.call, attempt.spec.job, rt.host.date());
         let served = serving.and_then(|call| rt.executor.get(&call)).map(|it| &it.spec.call);
-        let labels = served.unwrap_or(call).options.labels();
+        // What a copy prints must not pass for its order's log.
+        let options = Some(&served.unwrap_or(call).options).filter(|it| it.confined_run().is_none());
+        let labels = options.map(|it| it.labels()).filter(|it| !it.is_empty());
         let entry = Entry {
             serial,
             task: call.task,
@@ -35,7 +37,7 @@ pub(crate) fn print(
             time,
             stream,
             text: kept_part(&text),
-            labels: (!labels.is_empty()).then(|| labels.clone().into()),
+            labels: labels.map(|it| it.clone().into()),
         };
         rt.logs.add(&call.options.tenant.user, entry);
     }

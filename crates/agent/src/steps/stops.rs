@@ -306,7 +306,11 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
         }
         None => Some((StepError::MachineLost, "the task's parent was lost".into())),
     };
-    if paused && !matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { .. })) {
+    let is_confined = rt.executor[&ticket].spec.call.options.confined_run().is_some();
+    if is_confined && matches!(verdict, Some(Verdict::Failed(Failure::Cancelled | Failure::ActorDied, _))) {
+        // Its run has been ended, and no machine is lost.
+        state.pauses.clone().into_iter().for_each(|stop| notify(rt, route.session, Notice::Resumed(stop)));
+    } else if paused && !matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { .. })) {
         notify(rt, route.session, Notice::WorkerLost(ticket));
     }
     for step in overtaken {

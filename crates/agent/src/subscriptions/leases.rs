@@ -11,6 +11,8 @@ use hopstep_protocol::debug::{AgentMessage, Motion, Notice, Paused, Progress, St
 use hopstep_protocol::timing::{REPORT_SILENCE_EVERY, SILENCE_RELAYED_FOR};
 use hopstep_protocol::{Demand, Lapse, PeerId, Silence};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
+use hopstep_runtime::view::lanes::LaneId;
 
 use crate::adoption::copies;
 use crate::attach::catch;
@@ -91,7 +93,14 @@ pub(crate) fn take_lapse(rt: &mut Runtime<impl Host>, lapse: Lapse) {
 /// The session has ended, and will vouch for nothing.
 pub(crate) fn take_end(rt: &mut Runtime<impl Host>, session: PeerId) {
     rt.agent.leases.note_end(session);
+    end_copies(rt, session);
     fence::pass_fence(rt, session, Release::Expired);
+}
+
+/// Before anything lets their paused threads go.
+pub(crate) fn end_copies(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let tickets = attempts_where(rt, |state| state.is_marked_by(session));
+    executor::end_confined(rt, tickets, |worker| worker.lane == LaneId::Session(session));
 }
 
 pub(crate) fn on_found_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, is_quiet: bool) {
@@ -178,6 +187,7 @@ pub(crate) fn take_release(rt: &mut Runtime<impl Host>, session: PeerId) {
         return;
     }
     notify(rt, session, Notice::Released(rt.me));
+    end_copies(rt, session);
     catch::end_catches(rt, session);
     subscriptions::start_configured(rt, session);
     copies::review_attempts_of(rt, session);
@@ -205,5 +215,6 @@ pub(crate) fn passes_pause(rt: &mut Runtime<impl Host>, session: PeerId, paused:
 }
 
 pub(crate) fn resume_unasked(rt: &mut Runtime<impl Host>, session: PeerId, stop: StopId) {
+    executor::end_confined(rt, vec![stop.ticket], |_| false);
     fence::pass_fence(rt, session, Release::Move { stop, motion: Motion::Continue, step: StepId(0) });
 }

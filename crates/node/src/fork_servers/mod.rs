@@ -129,7 +129,7 @@ struct Forked {
 }
 
 /// Removes what copies have written, once their workers have gone. It may be much.
-fn sweep_layers() {
+pub fn sweep_layers() {
     drop(std::thread::Builder::new().spawn(hopstep_confine::sweep));
 }
 

@@ -7,14 +7,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hopstep_confine::Effect;
 use hopstep_protocol::actors::Part;
 use hopstep_protocol::debug::{OfferDebug, Reason, StepId};
 use hopstep_protocol::survey::Question;
 use hopstep_protocol::worker::{FromWorker, Offer, Profile};
-use hopstep_protocol::{Call, Confinement, JobId, PeerId, Stream, TaskId};
+use hopstep_protocol::{Call, Confinement, JobId, ObjectId, PeerId, Stream, TaskId};
 use hopstep_tracer::{self as tracer, EffectStop, Flag, Verdict};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyPermissionError;
@@ -29,8 +29,8 @@ use crate::worker::{Attempt, Worker, give_up_if_importing};
 
 /// A call that keeps Python's lock cannot be paused. It fails after this long, and its thread stops if it is still running.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
-/// A run that is ended at an effect waits this long for its cancel, as a process that exits is retried.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(3);
+/// A run that is ended at an effect waits this long to be killed, as a process that exits is retried.
+const KILL_PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 static CONFINED: OnceLock<Confined> = OnceLock::new();
@@ -43,6 +43,8 @@ struct Confined {
     /// The jobs that it has been allowed to submit.
     jobs: Mutex<FxHashSet<TaskId>>,
     allowed: Mutex<FxHashSet<String>>,
+    /// The results of what this process has launched.
+    launched: Mutex<FxHashSet<ObjectId>>,
 }
 
 #[inline]
@@ -53,9 +55,9 @@ pub fn is_confined() -> bool {
 /// Before any of the program's code runs. An error says why none may.
 pub fn confine(py: Python<'_>, profile: &Profile, node: &str) -> Result<(), String> {
     let Some(run) = profile.confined else { return Ok(()) };
-    let (task, jobs, allowed) = Default::default();
+    let (task, jobs, allowed, launched) = Default::default();
     let confinement = Mutex::new(Confinement { run, namer: None, own_actors: Vec::new() });
-    CONFINED.get_or_init(|| Confined { confinement, task, jobs, allowed });
+    CONFINED.get_or_init(|| Confined { confinement, task, jobs, allowed, launched });
     Flag::Confined.set(true);
     let confine = || -> PyResult<()> {
         py.import("sys")?.setattr("dont_write_bytecode", true)?;
@@ -180,12 +182,9 @@ fn judge(what: &str, thread: i32, has_had_lock: &AtomicBool) -> bool {
             confined.allowed.lock().insert(what.into());
             return true;
         }
-        let began = Instant::now();
-        while verdict == Verdict::End && live().is_some() {
-            if began.elapsed() > CANCEL_PATIENCE {
-                exit_now(1);
-            }
-            sleep(LOOK_EVERY);
+        if verdict == Verdict::End {
+            sleep(KILL_PATIENCE);
+            exit_now(1);
         }
         break;
     }
@@ -242,8 +241,17 @@ pub fn before_launch(py: Python<'_>, function: &str, call: &mut Call) -> PyResul
         }
         Some(_) => confined.note_own_actor(call.task),
     }
+    confined.launched.lock().extend(call.results());
     call.options.confine(confined.confinement.lock().clone());
     Ok(())
+}
+
+/// A ref that it was handed may have come from production, through an actor.
+pub fn before_cancel(py: Python<'_>, id: ObjectId) -> PyResult<()> {
+    match CONFINED.get().is_some_and(|it| !it.launched.lock().contains(&id)) {
+        true => ask(py, &format!("cancel task {}, which it has not launched", id.0)),
+        false => Ok(()),
+    }
 }
 
 pub fn before_kill(py: Python<'_>, actor: TaskId) -> PyResult<()> {

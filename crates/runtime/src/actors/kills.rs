@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorMessage, ActorReply, Kill, Place, Victim};
 use hopstep_protocol::worker::RequestId;
-use hopstep_protocol::{TaskId, WorkerId};
+use hopstep_protocol::{PeerId, Role, TaskId, WorkerId};
 
 use super::wills::{self, Then};
 use super::{answer, lives, mailboxes, routes, send};
@@ -15,6 +15,8 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime, objects};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// A refusal may come before its worker has asked for the answer.
+const REFUSAL_KEPT: Duration = Duration::from_secs(10);
 
 /// Those that are not confirmed yet. Each holds the actor's handle.
 pub(super) type Orders = BTreeMap<u64, Order>;
@@ -22,21 +24,23 @@ pub(super) type Orders = BTreeMap<u64, Order>;
 pub(super) struct Order {
     actor: TaskId,
     victim: Victim,
+    killer: Option<String>,
     sent_at: Duration,
     waiters: Vec<(WorkerId, RequestId)>,
 }
 
-pub(super) fn kill(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
+pub(super) fn kill(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool, killer: Option<String>) {
     let (id, victim) = (rt.next_serial(), if restarts { Victim::PresentInstance } else { Victim::Actor });
     objects::retain(rt, actor.result(0));
     rt.actors.routes.entry(actor).or_default();
-    rt.actors.kills.insert(id, Order { actor, victim, sent_at: rt.now, waiters: Vec::new() });
+    rt.actors.kills.insert(id, Order { actor, victim, killer, sent_at: rt.now, waiters: Vec::new() });
     issue(rt, id);
 }
 
 /// Answers once the latest order for the actor is confirmed.
 pub(super) fn await_kill(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, actor: TaskId) {
     match rt.actors.kills.values_mut().rfind(|order| order.actor == actor) {
+        Some(order) if order.victim == Victim::Spared => answer(rt, worker, request, ActorReply::Spared),
         Some(order) => order.waiters.push((worker, request)),
         None => answer(rt, worker, request, ActorReply::Killed),
     }
@@ -44,8 +48,16 @@ pub(super) fn await_kill(rt: &mut Runtime<impl Host>, worker: WorkerId, request:
 
 fn issue(rt: &mut Runtime<impl Host>, id: u64) {
     let Some(order) = rt.actors.kills.get_mut(&id) else { return };
+    let (actor, victim) = (order.actor, order.victim);
+    if victim == Victim::Spared {
+        if rt.now >= order.sent_at + REFUSAL_KEPT {
+            rt.actors.kills.remove(&id);
+            objects::release(rt, actor.result(0));
+        }
+        return;
+    }
     order.sent_at = rt.now;
-    let kill = Kill { actor: order.actor, victim: order.victim, id, path: Vec::new() };
+    let kill = Kill { actor, victim, killer: order.killer.clone(), id, path: Vec::new() };
     pass_on(rt, kill);
     if rt.actors.kills.contains_key(&id) {
         rt.timers.set(Alarm::Actors, rt.now + REPEAT_EVERY);
@@ -60,7 +72,15 @@ pub(super) fn repeat(rt: &mut Runtime<impl Host>) {
     }
 }
 
-pub(super) fn pass_on(rt: &mut Runtime<impl Host>, mut kill: Kill) {
+/// A client has only the rights of its credential.
+pub(super) fn take(rt: &mut Runtime<impl Host>, from: PeerId, mut kill: Kill) {
+    if let Some(client) = rt.host.identity(from).filter(|it| from.is_guest() && it.role < Role::Oncall) {
+        kill.killer = Some(client.user);
+    }
+    pass_on(rt, kill);
+}
+
+fn pass_on(rt: &mut Runtime<impl Host>, mut kill: Kill) {
     let actor = kill.actor;
     if rt.actors.lives.contains_key(&actor) {
         return carry_out(rt, kill);
@@ -86,6 +106,9 @@ fn carry_out(rt: &mut Runtime<impl Host>, kill: Kill) {
     let Some(owned) = rt.owner.get(&actor) else {
         return confirm(rt, Kill { victim: Victim::Actor, ..kill });
     };
+    if kill.killer.as_ref().is_some_and(|user| *user != owned.spec.call.options.tenant.user) {
+        return pass_back(rt, Kill { victim: Victim::Spared, ..kill }, false);
+    }
     let (attempt, is_out) = (owned.attempt, owned.peer().is_some());
     match kill.victim {
         Victim::Actor => lives::end(rt, actor, lives::KILLED),
@@ -100,7 +123,7 @@ fn carry_out(rt: &mut Runtime<impl Host>, kill: Kill) {
                 return;
             }
         }
-        Victim::Instance(_) => {}
+        Victim::Instance(_) | Victim::Spared => {}
     }
     confirm(rt, kill);
 }
@@ -123,6 +146,13 @@ pub(super) fn pass_back(rt: &mut Runtime<impl Host>, mut kill: Kill, is_done: bo
         return send(rt, asker, ActorMessage::Killed { kill, is_done });
     }
     let Some(order) = rt.actors.kills.get_mut(&id).filter(|order| order.actor == actor) else { return };
+    if kill.victim == Victim::Spared {
+        order.victim = Victim::Spared;
+        let waiters = std::mem::take(&mut order.waiters);
+        return waiters
+            .into_iter()
+            .for_each(|(worker, request)| answer(rt, worker, request, ActorReply::Spared));
+    }
     if !is_done {
         if order.victim == Victim::PresentInstance {
             order.victim = kill.victim;

@@ -153,9 +153,13 @@ pub(super) fn note_over(rt: &mut Runtime<impl Host>, by: Ticket, call: Ticket) {
 }
 
 pub fn accept_call(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId, ticket: Ticket) {
-    let user = |ticket| rt.executor.get(&ticket).map(|it| &it.spec.call.options.tenant.user);
+    let options = |ticket| rt.executor.get(&ticket).map(|it| &it.spec.call.options);
+    let may_call = |instance| {
+        let both = options(instance).map(|it| &it.tenant.user).zip(options(ticket));
+        both.is_some_and(|(user, call)| call.tenant.user == *user || call.namer().1 == *user)
+    };
     let verdict = match rt.actors.mailboxes.get_mut(&actor).filter(|it| it.callers.contains(&caller)) {
-        Some(mailbox) if user(mailbox.instance) == user(ticket) => {
+        Some(mailbox) if may_call(mailbox.instance) => {
             let instance = mailbox.instance;
             mailbox.waiting.push_back(ticket);
             return agent::call_arrived(rt, instance, ticket);

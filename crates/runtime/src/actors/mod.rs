@@ -154,7 +154,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
     match message {
         ActorMessage::Locate { actor, after } => routes::locate(rt, from, actor, after),
         ActorMessage::Located(actor, place) => routes::take_place(rt, from, actor, place),
-        ActorMessage::Kill(kill) => kills::pass_on(rt, kill),
+        ActorMessage::Kill(kill) => kills::take(rt, from, kill),
         ActorMessage::Killed { kill, is_done } => kills::pass_back(rt, kill, is_done),
         ActorMessage::Started { actor, epoch, concurrency } => {
             lives::note_started(rt, from, actor, epoch, concurrency)
@@ -206,7 +206,7 @@ pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRe
         ActorRequest::HoldQueue(actor) => routes::hold_queue(rt, actor),
         ActorRequest::Skipped { by, call } => mailboxes::note_over(rt, by, call),
         ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
-        ActorRequest::Kill { actor, restarts } => kills::kill(rt, actor, restarts),
+        ActorRequest::Kill { actor, restarts, killer } => kills::kill(rt, actor, restarts, killer),
         ActorRequest::AwaitKill { actor, request } => kills::await_kill(rt, worker, request, actor),
         ActorRequest::Find { by, request, sought } => names::find(rt, worker, by, request, sought),
         ActorRequest::Resources { request, only_free } => resources::list(rt, worker, request, only_free),

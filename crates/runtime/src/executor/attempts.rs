@@ -17,8 +17,8 @@ use hopstep_protocol::{
 
 use super::admission::{Footprint, Need};
 use super::{
-    deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors, taken,
-    trails, unread,
+    confined, deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors,
+    taken, trails, unread,
 };
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
@@ -481,12 +481,16 @@ pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, w
     let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
     if !agent::defers_abort(rt, ticket, why) && (why == Abort::Cancelled || !start_ups::lets_load(rt, ticket))
     {
+        if why == Abort::Cancelled && confined::ends_by_cancel(rt, ticket) {
+            return;
+        }
         let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
         give_up(rt, ticket, verdict);
     }
 }
 
 pub fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
+    confined::kill_idle(rt, owner);
     let listed = rt.executor.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
     let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
     orphans.sort_unstable();
@@ -522,6 +526,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     if !rt.executor.is_working(ticket) || ticket == Ticket::CLIENT {
         return;
     }
+    confined::kill_unless_asked(rt, ticket, verdict.as_ref());
     let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
     let cancel_mode = rt.executor.attempts[&ticket].cancel_mode;
     let Spec { job, depth, call: Call { task, .. }, .. } = *rt.executor.attempts[&ticket].spec;

@@ -6,7 +6,7 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::usage::Memory;
 use hopstep_protocol::{Failure, Ticket, WorkerId};
 
-use super::{admission, attempts, relief, running};
+use super::{admission, attempts, confined, relief, running};
 use crate::agent::DebugAttempt;
 use crate::workers::{Life, Worker};
 use crate::{Host, Runtime, workers};
@@ -86,6 +86,7 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     let slow: u64 = sizes.iter().filter(|(id, _)| is_slow(id)).map(|(_, bytes)| bytes).sum();
     let coming = if is_over || rt.host.is_machine_full() { freed.saturating_sub(slow) } else { freed };
     if coming < LEAST_VICTIM_BYTES
+        && !confined::ends_for_memory(rt, &sizes, LEAST_VICTIM_BYTES)
         && let Some(victim) = greediest(rt, &sizes, memory.used, is_over)
         // The node's own memory may be another user's large result on its way to the store.
         && (is_over || !relief::may_yet_help(rt) && (victim.is_unreserved || victim.has_intruded) || rt.host.is_machine_full())

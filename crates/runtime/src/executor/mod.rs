@@ -40,7 +40,7 @@ pub use self::attempts::{
     attempt_timed_out, change_owner, decline, finish, give_up, limit_loading, loading_timed_out, outcomes_of,
     prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
-pub use self::confined::{end_confined, end_run};
+pub use self::confined::{end_confined, end_run, take_end_of_run};
 pub use self::deadlines::{is_late, note_gap, retire_late_reader, take_late, time_left};
 pub use self::departures::{announce_departure, end_departed_work, has_departed, take_departure};
 pub use self::drain::{hand_on_queue, has_work};

@@ -126,7 +126,9 @@ fn split_of<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>, spent: Spent,
 /// True if the error began in this attempt.
 #[cold]
 fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, can_retry: bool) -> bool {
-    let Some(attempt) = rt.executor.get(&ticket) else { return false };
+    // A copy's failure is told to its session, and must not pass for its order's.
+    let attempt = rt.executor.get(&ticket).filter(|it| it.spec.call.options.confined_run().is_none());
+    let Some(attempt) = attempt else { return false };
     // The top-level call says which request a failure deep in the job belongs to.
     let is_top = attempt.spec.call.task == attempt.spec.job.0;
     let Some(error) = error_in(error).filter(|error| is_top || !error.is_passed_on) else { return false };
@@ -164,7 +166,11 @@ pub(crate) fn loss_of(spec: &Spec, function: &str, message: String) -> FailureRo
         user: spec.call.options.tenant.user.clone(),
         function: shortened(function.into(), MAX_NAME_BYTES),
         args: "...".into(),
-        labels: spec.call.options.labels().clone(),
+        labels: spec
+            .call
+            .options
+            .confined_run()
+            .map_or(spec.call.options.labels().clone(), |_| Default::default()),
         attempt: 1,
         is_retried: false,
         is_passed_on: false,

@@ -216,7 +216,7 @@ fn answer_question(
         Question::BarAbsent(whose, clients) => cancel::bar_absent(rt, asker, whose, clients),
         Question::LiftBar => cancel::lift_bar(rt, reply_to.0),
         Question::EndRun(run) => {
-            crate::executor::end_run(rt, reply_to.0, run);
+            crate::executor::end_run(rt, (reply_to.0.0, run), None);
             Answer::Unknown
         }
         Question::MayRunOn(jobs) => unheard::may_run_on(rt, &jobs),

@@ -190,14 +190,7 @@ pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> boo
 
 pub fn reap_workers(rt: &mut Runtime<impl Host>) {
     let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
-    let confined =
-        workers_where(rt, |worker| worker.profile.confined.is_some() && worker.life == Life::Serving);
-    // A copy's writes last while the machine has any confined worker of its session.
-    let keepers: rustc_hash::FxHashMap<_, _> =
-        confined.into_iter().map(|id| (rt.workers[&id].lane, id)).collect();
-    for id in
-        unused.into_iter().filter(|id| !keepers.iter().any(|(lane, it)| it == id && !lane.is_production()))
-    {
+    for id in unused {
         // A pause may be all that has kept its job from using them.
         let Worker { lane, life, .. } = rt.workers[&id];
         if lane.is_production() || life != Life::Serving || !rt.host.has_subprocesses(id) {

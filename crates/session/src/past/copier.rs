@@ -12,6 +12,7 @@ use hopstep_protocol::survey::{FailedCall, Question, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
 use hopstep_protocol::{Call, Confinement, Failure, JobId, Options, Outcome, Role, TaskId, Tenant, Ticket};
 
+use super::connection::Connection;
 use super::player::Chosen;
 use crate::shared::Shared;
 use crate::{Error, Result};
@@ -52,7 +53,17 @@ pub(crate) fn run_copy(shared: Arc<Shared>, mut order: Order) {
 }
 
 pub(crate) fn end_run(shared: Arc<Shared>, job: JobId) {
-    thread::spawn(move || shared.connection().map(|it| it.client.send(FromWorker::Cancel(job.0.result(0)))));
+    thread::spawn(move || {
+        let Ok(connection) = shared.connection() else { return };
+        kill(&connection, job);
+        // Its top-level task may be on no node.
+        connection.client.send(FromWorker::Cancel(job.0.result(0)));
+    });
+}
+
+fn kill(connection: &Connection, job: JobId) {
+    let question = Question::EndRun(Confinement::of(job).run);
+    _ = connection.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within: ENDS_WITHIN });
 }
 
 fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) -> Result<String> {
@@ -82,16 +93,12 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
     let reply = connection.ask(get).map_err(Error::MachineLost)?;
     let Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
     let Ending { words: ending, pickle } = match outcomes.first() {
-        Some(Outcome::Failed(Failure::Cancelled, _)) | None => {
-            let question = Question::EndRun(Confinement::of(job).run);
-            _ = connection.survey(Survey {
-                question,
-                asks_nodes: true,
-                clients: Vec::new(),
-                within: ENDS_WITHIN,
-            });
-            Ending { words: "was ended".into(), pickle: None }
+        Some(Outcome::Failed(Failure::Cancelled, how)) => {
+            kill(&connection, job);
+            let why = how.find(", as ").map_or("", |at| &how[at..]);
+            Ending { words: format!("was ended{why}"), pickle: None }
         }
+        None => unreachable!("a get of one ref was answered with none"),
         Some(outcome) => ending_of(outcome),
     };
     if let Some(at) = ending.find("node ").filter(|_| ending.contains(Confinement::REFUSAL)) {

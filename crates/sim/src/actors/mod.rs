@@ -264,7 +264,7 @@ impl World {
             (18, Some(actor)) => {
                 let restarts = self.rng.random_bool(0.7);
                 self.rules.killed.extend((!restarts).then_some(actor));
-                self.says(me, FromWorker::Actors(ActorRequest::Kill { actor, restarts }.into()))
+                self.says(me, FromWorker::Actors(ActorRequest::Kill { actor, restarts, killer: None }.into()))
             }
             (0..26, _) if self.names > 0 => {
                 let sought = Sought::Named(name(self.rng.random_range(0..self.names)));
