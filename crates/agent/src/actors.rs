@@ -13,10 +13,12 @@ pub(crate) mod resources;
 pub(crate) mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hopstep_protocol::actors::{Letter, NEVER_STOPS};
 use hopstep_protocol::debug::{
-    ActorNews, Catch, Marker, MethodCall, OfferDebug, Paced, Reason, StepError, StepId, ToTracer, Token,
+    ActorNews, Catch, Hop, Marker, MethodCall, OfferDebug, Paced, Reason, Served, StepError, StepId,
+    ToTracer, Token,
 };
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
@@ -90,6 +92,23 @@ pub(crate) fn without_ancestors(child: Marker, wants_snapshot: bool) -> Marker {
     let mut callers = [child.callers, child.lineage.to_vec()].concat();
     callers.drain(..callers.len().saturating_sub(MAX_CALLERS));
     Marker { callers, wants_snapshot, edits: child.edits, ..Marker::new(child.route) }
+}
+
+/// `None` unless the attempt is an instance. With no `call` it is in its constructor, or a thread of its own.
+pub(crate) fn served_by(
+    rt: &Runtime<impl Host>,
+    instance: Ticket,
+    call: Option<Ticket>,
+    callers: &[Arc<Hop>],
+) -> Option<Served> {
+    let instance = rt.executor.get(&instance).filter(|it| it.spec.call.options.life().is_some())?;
+    let call = call.and_then(|call| rt.executor.get(&call)).unwrap_or(instance);
+    let mut served = Vec::new();
+    for Hop { who, .. } in callers.iter().map(Arc::as_ref) {
+        // An actor's own list ends with the call that it served.
+        served.push(who.served().last().copied().unwrap_or((who.task, who.attempt)));
+    }
+    Some(served.into_iter().chain([(call.spec.call.task, call.number)]).collect())
 }
 
 pub(crate) fn marker_of(rt: &Runtime<impl Host>, call: Option<Ticket>) -> Option<&Marker> {

@@ -176,6 +176,7 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     let launcher = owned.launcher;
     if deadlines::set_pace(&mut state.deadline, hold, rt.now) {
         owner::watch_deadline(rt, task);
+        deadlines::forget_saved_start_if_held(rt, task, hold);
     }
     shift_child(rt, launcher, old.below, hold.below);
     parentless::hold_ancestors(rt, task);

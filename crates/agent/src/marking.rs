@@ -74,9 +74,24 @@ pub(crate) fn child_marker(
     parent: Ticket,
     frames: Vec<LaunchFrame>,
 ) -> Option<Marker> {
+    child_marker_in(rt, parent, None, frames)
+}
+
+/// The same, where the parent may be an actor that serves `call`.
+fn child_marker_in(
+    rt: &Runtime<impl Host>,
+    parent: Ticket,
+    call: Option<Ticket>,
+    frames: Vec<LaunchFrame>,
+) -> Option<Marker> {
     let mut marker = rt.executor.get(&parent)?.debug.marker()?.clone();
     (marker.step, marker.fingerprint) = Default::default();
-    marker.lineage.push(Arc::new(Hop { who: who(rt, parent)?, frames }));
+    if let Some(call) = actors::marker_of(rt, call) {
+        marker.callers.clone_from(&call.callers);
+    }
+    let mut who = who(rt, parent)?;
+    who.fingerprint.serves = actors::served_by(rt, parent, call, &marker.callers);
+    marker.lineage.push(Arc::new(Hop { who, frames }));
     Some(marker)
 }
 
@@ -94,10 +109,7 @@ pub(crate) fn mark_launch(
     let LaunchDebug { marking, edits, frames, held, call, wants_snapshot } =
         launch.map(|launch| *launch).unwrap_or_default();
     let marker = marking.map(|route| Marker { edits, is_own: true, ..Marker::new(route) });
-    let mut marker = marker.or_else(|| child_marker(rt, by, frames));
-    if let Some((marker, call)) = marker.as_mut().zip(actors::marker_of(rt, call)) {
-        marker.callers.clone_from(&call.callers);
-    }
+    let mut marker = marker.or_else(|| child_marker_in(rt, by, call, frames));
     let is_for_actor = rt.owner[&task].spec.call.options.actor().is_some();
     marker.take_if(|marker| is_for_actor && marker.passive);
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::debug::{ActorNews, AgentMessage, Pace, Paced};
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::actors::route;
 
@@ -110,6 +110,8 @@ pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
 
     let mut paces = BTreeMap::from_iter(line.held.drain(..).map(|task| (task, Paced::default())));
     let (mut last, mut callers) = (None, Vec::new());
+    // A client's calls keep one order, though its threads may serve unrelated requests.
+    let (mut clients_arguments, mut in_the_way) = (Vec::new(), Vec::new());
     for (by, task) in route.iter().flat_map(|route| route.unsent()) {
         let ahead = last.filter(|(caller, _)| *caller == by).map_or(start.max(mailbox), |(_, pace)| pace);
         last = Some((by, record(rt, task).map_or(ahead, |it| ahead.max(it.own_wait()))));
@@ -120,6 +122,14 @@ pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
         let session = rt.owner.get(&task).and_then(|owned| owned.debug.session());
         if stands_still(start.pace) && !callers.contains(&session) {
             callers.push(session);
+        }
+        if by == Ticket::CLIENT {
+            if session.is_none() {
+                in_the_way.append(&mut clients_arguments);
+            }
+            if record(rt, task).is_some_and(|it| it.arguments.slowest().pace == Pace::Paused) {
+                clients_arguments.extend(&rt.owner[&task].spec.call.deps);
+            }
         }
     }
     let askers = route.iter().flat_map(|route| route.askers()).map(|asker| (asker, start)).collect();
@@ -138,5 +148,8 @@ pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
     {
         rt.agent.actors.lines.insert(actor, Line { is_unsettled: false, ..line });
         callers.into_iter().for_each(|session| report_caller(rt, actor, session));
+    }
+    if !in_the_way.is_empty() {
+        release::release(rt, in_the_way);
     }
 }

@@ -1,13 +1,18 @@
 //! No unmarked call waits on a pause.
 //!
-//! When one is in the mailbox of an actor that a pause holds, a *release* goes back along the path of the hold, and
-//! resumes each pause that it finds. It is repeated until the hold has ended, as a new pause may hide behind an old one.
+//! When one is in the mailbox of an actor that a pause holds, or behind a client's call whose argument is held, a *release*
+//! goes back along the path of the hold, and resumes each pause that it finds. It is repeated until the hold has ended,
+//! as a new pause may hide behind an old one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hopstep_protocol::actors::Resources;
 use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Remark};
-use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, PeerId, Ticket};
 use hopstep_runtime::view::actors::route;
+use hopstep_runtime::view::resources::{holders, waiters};
+use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use super::{calls_of, instance_for, lines, pace_of};
@@ -53,7 +58,14 @@ pub(crate) fn take_release(rt: &mut Runtime<impl Host>, from: PeerId, id: Object
 pub(super) fn release(rt: &mut Runtime<impl Host>, mut results: Vec<ObjectId>) {
     look_again_soon(rt);
     while let Some(id) = results.pop() {
-        if object_pace(rt, id) != Pace::Paused || !rt.agent.actors.released.insert(id) {
+        let own_job = JobId::with_result(id).filter(|job| rt.saved.running(*job).is_some());
+        if own_job.is_none() && object_pace(rt, id) != Pace::Paused || !rt.agent.actors.released.insert(id) {
+            continue;
+        }
+        if let Some(job) = own_job {
+            results.push(job.0.result(0));
+            results
+                .extend(gathered_for(rt, |it| matches!(it, Purpose::Finish { job: its, .. } if *its == job)));
             continue;
         }
         let object = &rt.objects[&id];
@@ -77,8 +89,18 @@ pub(super) fn release(rt: &mut Runtime<impl Host>, mut results: Vec<ObjectId>) {
     }
 }
 
-/// Gives the results that the attempt waits for.
+fn gathered_for(rt: &Runtime<impl Host>, is_it: impl Fn(&Purpose) -> bool) -> BTreeSet<ObjectId> {
+    rt.gatherings.values().filter(|it| is_it(&it.purpose)).flat_map(|it| it.awaited()).collect()
+}
+
+/// Resumes the attempt, or those that hold a resource for which it waits. Gives the results that they wait for.
 fn resume(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Vec<ObjectId> {
+    let wanted = waiters(rt).find(|(_, queue)| queue.contains(&ticket)).map(|(wanted, _)| wanted);
+    let is_rival = |held: &Resources| wanted.is_some_and(|it| it.keys().any(|name| held.contains_key(name)));
+    // One at a time, as that may be enough.
+    let rival =
+        holders(rt).find(|(holder, held)| is_rival(held) && pace_of(rt, *holder).pace == Pace::Paused);
+    let ticket = rival.map_or(ticket, |(holder, _)| holder);
     let why = "an actor waits for the task, and has calls that are not this session's, so the task runs on";
     if let Some(route) = route_of(rt, ticket).filter(|_| announce(rt, ticket, why)) {
         let pauses = attempt_state(rt, ticket).map(|state| state.pauses.clone());
@@ -86,6 +108,7 @@ fn resume(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Vec<ObjectId> {
     }
     let requests = rt.requests.values().filter(|request| request.by == ticket && request.blocks);
     let mut awaited: Vec<_> = requests.flat_map(|request| &request.objects).copied().collect();
+    awaited.extend(gathered_for(rt, |it| matches!(it, Purpose::Submit { by, .. } if *by == ticket)));
     awaited.sort_unstable();
     awaited
 }

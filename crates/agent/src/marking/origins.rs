@@ -17,6 +17,10 @@ pub(crate) fn set_origin_of_job(rt: &mut Runtime<impl Host>, launch: &mut Launch
 #[cold]
 pub(crate) fn add_launcher(rt: &Runtime<impl Host>, launch: &mut Launch, submitted: Option<Submission>) {
     let parent = &rt.executor[&launch.by];
+    // An actor's restart is no retry of its tasks.
+    if submitted.is_none() && parent.spec.call.options.life().is_some() {
+        return;
+    }
     let ancestor = Ancestor {
         job: parent.spec.job,
         task: parent.spec.call.task,

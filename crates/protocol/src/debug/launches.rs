@@ -27,7 +27,13 @@ pub struct Fingerprint {
     /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
     pub is_parentless: bool,
     pub strays: Vec<Stray>,
+    /// Only for an actor's instance, as the ancestor of a task. Its restart replaces none of its tasks.
+    pub serves: Option<Served>,
 }
+
+/// The attempts for whose sake an actor has launched a task, outermost first: its callers, and the call or the
+/// constructor. A retry of one may launch that task again.
+pub type Served = Arc<[(TaskId, u32)]>;
 
 /// Another attempt of the task, which its owner has given up without knowing that its node has heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -60,7 +60,7 @@ impl FromIterator<Arc<Hop>> for Lineage {
 }
 
 fn has_retry(hops: &[Arc<Hop>]) -> bool {
-    hops.iter().any(|hop| hop.who.attempt > 1)
+    hops.iter().any(|hop| hop.who.may_repeat())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

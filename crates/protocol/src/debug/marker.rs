@@ -46,7 +46,7 @@ pub struct Marker {
 impl Marker {
     /// Whether it is below a retry, in its own job or in the one that submitted that.
     pub fn is_below_retry(&self) -> bool {
-        self.lineage.has_retry() || self.submitters.last().into_iter().flatten().any(|who| who.attempt > 1)
+        self.lineage.has_retry() || self.submitters.last().into_iter().flatten().any(Who::may_repeat)
     }
 
     pub fn new(route: SessionRoute) -> Self {
@@ -90,4 +90,19 @@ pub struct Who {
     pub fingerprint: Fingerprint,
     pub node: String,
     pub function: String,
+}
+
+impl Who {
+    pub fn is_actor(&self) -> bool {
+        self.fingerprint.serves.is_some()
+    }
+
+    pub fn served(&self) -> &[(TaskId, u32)] {
+        self.fingerprint.serves.as_deref().unwrap_or_default()
+    }
+
+    /// Whether what it launches may have been launched before.
+    pub fn may_repeat(&self) -> bool {
+        if self.is_actor() { self.served().iter().any(|(_, attempt)| *attempt > 1) } else { self.attempt > 1 }
+    }
 }

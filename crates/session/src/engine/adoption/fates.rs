@@ -52,7 +52,7 @@ impl Fates {
     /// A later attempt shows that the one before has failed, maybe before an attach. Gives the tasks of which that is news.
     pub fn note_retries(&mut self, chain: &[Who]) -> Vec<TaskId> {
         let mut news = Vec::new();
-        for who in chain.iter().filter(|who| who.attempt > 1) {
+        for who in chain.iter().filter(|who| who.attempt > 1 && !who.is_actor()) {
             if self.last_failed(who.task).is_none() {
                 // Only a task that raised leaves work running.
                 self.note_failure((who.task, who.attempt - 1), Fate::Raised, None);
@@ -114,8 +114,11 @@ impl Fates {
     }
 
     /// `None` unless the attempt has been replaced. A report also stands for the earlier attempts that had none.
+    ///
+    /// An actor that has restarted is not replaced as an ancestor, since the tasks that it has returned still count.
     pub fn of(&self, who: &Who) -> Option<Fate> {
-        self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)
+        let report = self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next();
+        report.filter(|_| !who.is_actor()).map(|(_, it)| it.fate)
     }
 
     pub fn may_run_before(&self, who: &Who) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::TaskId;
 use hopstep_protocol::debug::{Fate, Question, Who};
 
 use crate::Stop;
@@ -18,6 +19,8 @@ impl Engine {
             let mut ancestors = question.chain.iter().chain(question.submitters.iter().flatten());
             if ancestors.any(|who| who.at == stop.at()) {
                 false
+            } else if self.may_repeat_through_actor(stop, question) {
+                true
             } else if stop.job == question.job {
                 self.may_repeat(stop, question)
             } else {
@@ -96,6 +99,17 @@ impl Engine {
             && own.retry_above != launch.retry_above
             && (is_unconfirmed(&old) && is_below_retry(&new, launch)
                 || is_unconfirmed(&new) && is_below_retry(&old, own))
+    }
+
+    /// Actors have launched both, and the launch is for a later attempt of a task or a call that the stop was for.
+    fn may_repeat_through_actor(&self, stop: &Stop, question: &Question) -> bool {
+        let (old, Some(new)) = (&stop.raw.who, question.chain.last()) else { return false };
+        let is_retried = |&(task, attempt): &(TaskId, u32)| {
+            question.chain.iter().flat_map(Who::served).any(|new| new.0 == task && new.1 > attempt)
+        };
+        old.function == new.function
+            && stop.chain().flat_map(Who::served).any(is_retried)
+            && !self.retries.siblings.repeats_sibling(stop.raw.lineage.last().map(|it| &it.who), old, new)
     }
 
     /// The stop is in a saved job that an earlier attempt submitted, and the launch's job may be that one over again.
