@@ -84,10 +84,9 @@ impl Launch {
             let path = self.cwd.clone().unwrap_or_default().join(file);
             let unreadable = || format!("cannot read the \"envFile\" {}", path.display());
             let text = std::fs::read_to_string(&path).with_context(unreadable)?;
-            for entry in dotenvy::from_read_iter(text.trim_start_matches('\u{feff}').as_bytes()) {
-                let (name, value) = entry.with_context(unreadable)?;
-                env.insert(name, Some(value));
-            }
+            let entries =
+                crate::env_file::parse(&text, |it| std::env::var(it).ok()).with_context(unreadable)?;
+            env.extend(entries.into_iter().map(|(name, value)| (name, Some(value))));
         }
         ensure!(self.env.is_object() || is_empty(&self.env), "bad \"env\": it must map names to values");
         for (name, value) in self.env.as_object().into_iter().flatten() {

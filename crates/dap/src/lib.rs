@@ -7,6 +7,7 @@ mod adapter;
 mod arguments;
 mod breakpoints;
 mod completions;
+mod env_file;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod inspect;
