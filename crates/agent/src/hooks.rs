@@ -222,9 +222,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         lines::on_changed(rt, actor)
     }
 
-    fn resources_changed(rt: &mut Runtime<H>) {
-        if !rt.agent.census.is_empty() {
-            actors::resources::review(rt)
+    fn resources_changed(rt: &mut Runtime<H>, ticket: Ticket) {
+        if !rt.agent.census.is_empty() || !rt.agent.paused_resources.is_empty() {
+            actors::resources::on_changed(rt, ticket)
         }
     }
 

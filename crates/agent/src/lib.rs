@@ -74,6 +74,7 @@ pub struct Agent {
     claims: FxHashMap<u64, steps::claims::Claim>,
     recalls: BTreeMap<u64, attach::recall::Recall>,
     actors: actors::Actors,
+    paused_resources: actors::resources::PausedResources,
     adoptions: adoption::Adoptions,
     dropped: adoption::strays::Dropped,
     stopping: adoption::strays::Stopping,

@@ -59,6 +59,10 @@ use crate::send::{cancel_alarm, set_alarm};
 use crate::state::{attempt_state, change_attempt, existing_watch};
 use crate::{Alarm, credit, holds};
 
+/// A wait for more refs than this rests between looks through them, so that each result does not cost a look.
+const LONG_WAIT: usize = 64;
+const REST_PER_REF: Duration = Duration::from_micros(2);
+
 /// A request that goes by undebugged time.
 #[derive(Clone, Copy)]
 pub struct Order {
@@ -80,6 +84,8 @@ pub struct Order {
     is_beside_a_hold: bool,
     /// Its place among the attempt's futures that are ready.
     queued: Option<Time>,
+    /// A long wait is not looked through again while this result is pending, until this time.
+    rest: Option<(ObjectId, Time)>,
 }
 
 impl Order {
@@ -177,6 +183,7 @@ fn order_request(
         timeout: timeout.map(time),
         is_beside_a_hold: false,
         queued: None,
+        rest: None,
     };
     let state = rt.executor.debug_mut(request.by).and_then(|attempt| attempt.debug.record.as_mut());
     if let Some(state) = state.filter(|state| state.ordered) {
@@ -294,6 +301,12 @@ pub(crate) fn finish_in_order(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     if is_future(request) {
         return queue_future(rt, key);
     }
+    if let Some((_, until)) =
+        order.rest.filter(|(id, until)| rt.objects.is_pending(*id) && time(rt.now) < *until)
+    {
+        look_by(rt, key, duration(until));
+        return false;
+    }
     let holds_out = holds_out(rt, request);
     let reader = reader(rt, request.by);
     let mut runners = Vec::with_capacity(request.objects.len());
@@ -311,29 +324,49 @@ pub(crate) fn finish_in_order(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     let count = request.objects.len().min(count as usize);
     if runners.iter().filter(|(.., is_pending)| !is_pending).count() < count {
         // What it lacks has come too late, or is yet to come.
-        let is_over = !request.objects.iter().any(|id| rt.objects.is_pending(*id));
-        if is_over {
-            requests::reply_timed_out(rt, key);
+        let pending = request.objects.iter().rev().find(|id| rt.objects.is_pending(**id)).copied();
+        match pending {
+            Some(id) => rest_behind(rt, key, id),
+            None => requests::reply_timed_out(rt, key),
         }
-        return is_over;
+        return pending.is_none();
     }
     runners.sort_unstable();
-    let mut ready = runners.iter().filter(|(.., is_pending)| !is_pending).take(count);
-    let last = ready.clone().last().map_or(LONG_AGO, |(at, ..)| *at);
+    let ready = runners.iter().filter(|(.., is_pending)| !is_pending).take(count);
+    let last = ready.last().map_or(LONG_AGO, |(at, ..)| *at);
     let rivals = || runners.iter().take(count).filter(|(.., is_pending)| *is_pending);
     let Some(earliest) = rivals().map(|(_, _, _, at, _)| *at).min() else {
-        let mut indices: Vec<_> = ready.by_ref().map(|(_, _, index, ..)| *index).collect();
+        // The asker takes the first in list order, and keeps the others for its next waits.
+        let were_ready =
+            runners.iter().take_while(|(at, .., is_pending)| *at == order.began() && !is_pending);
+        let told = if request.objects.len() > LONG_WAIT { count.max(were_ready.count()) } else { count };
+        let mut indices: Vec<_> = runners[..told].iter().map(|(_, _, index, ..)| *index).collect();
         indices.sort_unstable();
         requests::reply(rt, key, Reply::Ready(indices));
         return true;
     };
+    let rivals = Vec::from_iter(rivals().map(|(_, _, index, ..)| request.objects[*index as usize]));
     // A rival that stands still brings the wait back here when it moves.
-    if rivals()
-        .any(|(_, _, index, ..)| holds::object_pace(rt, request.objects[*index as usize]) < Pace::Stopped)
-    {
+    if rivals.iter().any(|id| holds::object_pace(rt, *id) < Pace::Stopped) {
         look_again(rt, key, last - earliest);
     }
+    rivals.last().into_iter().for_each(|id| rest_behind(rt, key, *id));
     false
+}
+
+fn rest_behind(rt: &mut Runtime<impl Host>, key: u64, pending: ObjectId) {
+    let refs = rt.requests[&key].objects.len();
+    let until = time(rt.now + REST_PER_REF * refs as u32);
+    let order = rt.requests.debug_mut(key).and_then(|it| it.debug.record.as_mut()?.order.as_mut());
+    order.filter(|_| refs > LONG_WAIT).into_iter().for_each(|order| order.rest = Some((pending, until)));
+}
+
+fn look_by(rt: &mut Runtime<impl Host>, key: u64, latest: Duration) {
+    let alarm = crate::runtime::Alarm::Agent(Alarm::Order(key));
+    if rt.timers.due(alarm).is_none_or(|due| due > latest) {
+        rt.timers.cancel(alarm);
+        rt.timers.set(alarm, latest);
+    }
 }
 
 fn look_again(rt: &mut Runtime<impl Host>, key: u64, after: Time) {

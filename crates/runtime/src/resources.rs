@@ -1,5 +1,7 @@
 //! GPUs and custom resources. An attempt takes all of its own before it is queued, and keeps them until it has ended.
 
+mod waiting;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use hopstep_protocol::actors::{ActorMessage, ActorReply, CPU, GPU, MEMORY, Resou
 use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Member, PeerId, Spec, Ticket, WorkerId};
+use rand::RngExt;
 
 use crate::cluster::peers::Node;
 use crate::timers::Alarm;
@@ -15,6 +18,8 @@ use crate::{Host, Runtime, actors, agent, executor};
 /// After this long, the newest few attempts that wait try another node.
 const PATIENCE: Duration = Duration::from_millis(100);
 const PASSED_ON: usize = 16;
+/// A release is offered to so many kinds of demand. The others get what is left within `PATIENCE`.
+const KINDS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -22,7 +27,7 @@ pub struct Ledger {
     /// The thousandths of each GPU that are in use.
     devices: BTreeMap<u64, u64>,
     held: BTreeMap<Ticket, (Resources, Vec<u64>)>,
-    waiting: BTreeMap<Resources, BTreeSet<Ticket>>,
+    waiting: waiting::Waiting,
     counts: BTreeMap<u64, Count>,
     /// What the lives of each name have declared, by their numbers.
     declared: BTreeMap<String, BTreeMap<u64, Declared>>,
@@ -117,17 +122,28 @@ pub fn is_holder(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     rt.ledger.held.contains_key(&ticket)
 }
 
-pub fn waiters<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = (&Resources, &BTreeSet<Ticket>)> {
-    rt.ledger.waiting.iter()
+pub fn waiters<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = Ticket> {
+    rt.ledger.waiting.kinds().flat_map(|kind| rt.ledger.waiting.queue(kind))
+}
+
+pub fn awaited_by<H: Host>(rt: &Runtime<H>, ticket: Ticket) -> Option<&Resources> {
+    rt.ledger.waiting.kind_of(ticket)
+}
+
+fn fits(rt: &Runtime<impl Host>, wanted: &Resources) -> bool {
+    let used = |name: &str| rt.ledger.used.get(name).copied().unwrap_or(0);
+    let node = rt.peers.live.get(&rt.me);
+    node.is_some_and(|it| {
+        wanted.iter().all(|(name, amount)| it.amount(name).saturating_sub(used(name)) >= *amount)
+    })
 }
 
 /// Takes all that is wanted, or nothing.
 fn take(rt: &mut Runtime<impl Host>, ticket: Ticket, wanted: &Resources) -> bool {
-    let (ledger, Some(node)) = (&mut rt.ledger, rt.peers.live.get(&rt.me)) else { return false };
-    let free = |name: &str| node.amount(name).saturating_sub(ledger.used.get(name).copied().unwrap_or(0));
-    if wanted.iter().any(|(name, amount)| free(name) < *amount) {
+    if !fits(rt, wanted) {
         return false;
     }
+    let (ledger, node) = (&mut rt.ledger, &rt.peers.live[&rt.me]);
     let gpus = wanted.get(GPU).copied().unwrap_or(0);
     let (count, share) = (gpus.div_ceil(1000) as usize, gpus.min(1000));
     let has_room = |device: &u64| ledger.devices.get(device).unwrap_or(&0) + share <= 1000;
@@ -160,45 +176,53 @@ pub fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
         return false;
     }
     rt.executor.prepare_again(ticket);
-    rt.ledger.waiting.entry(wanted).or_default().insert(ticket);
+    rt.ledger.waiting.insert(ticket, wanted);
     rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
-    agent::resources_changed(rt);
+    agent::resources_changed(rt, ticket);
     true
 }
 
 pub fn release(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let ledger = &mut rt.ledger;
-    ledger.waiting.retain(|_, queue| !(queue.remove(&ticket) && queue.is_empty()));
+    if ledger.waiting.remove(ticket) {
+        return agent::resources_changed(rt, ticket);
+    }
     let Some((held, devices)) = ledger.held.remove(&ticket) else { return };
     devices.into_iter().for_each(|it| *ledger.devices.entry(it).or_default() -= held[GPU].min(1000));
     held.into_iter().for_each(|(name, amount)| *ledger.used.entry(name).or_default() -= amount);
-    start_waiting(rt);
+    agent::resources_changed(rt, ticket);
+    start_waiting(rt, KINDS_AT_ONCE);
 }
 
 /// The kind of demand that has waited longest goes first.
-fn start_waiting(rt: &mut Runtime<impl Host>) {
-    let mut queues = Vec::from_iter(std::mem::take(&mut rt.ledger.waiting));
-    queues.sort_unstable_by_key(|(_, queue)| queue.first().copied());
+fn start_waiting(rt: &mut Runtime<impl Host>, kinds: usize) {
     let mut started = Vec::new();
-    for (wanted, queue) in &mut queues {
-        while queue.first().is_some_and(|first| take(rt, *first, wanted)) {
-            started.extend(queue.pop_first());
+    for kind in Vec::from_iter(rt.ledger.waiting.kinds().take(kinds).cloned()) {
+        while fits(rt, &kind)
+            && let Some(first) = { rt.ledger.waiting.queue(&kind).next() }
+            && take(rt, first, &kind)
+        {
+            rt.ledger.waiting.remove(first);
+            started.push(first);
         }
     }
-    rt.ledger.waiting.extend(queues.into_iter().filter(|(_, queue)| !queue.is_empty()));
-    agent::resources_changed(rt);
+    started.iter().for_each(|ticket| agent::resources_changed(rt, *ticket));
     started.into_iter().for_each(|ticket| executor::prerequisite_ready(rt, ticket));
 }
 
 pub fn pass_on_waiting(rt: &mut Runtime<impl Host>) {
-    start_waiting(rt);
-    let may_move = |ticket: &Ticket| rt.executor.get(ticket).is_some_and(|it| it.leeway != Leeway::None);
-    let queues = rt.ledger.waiting.iter().filter(|(wanted, _)| are_elsewhere(rt, wanted));
-    let moved = queues.flat_map(|(_, queue)| queue.iter().rev().take(PASSED_ON).copied().filter(may_move));
-    Vec::from_iter(moved).into_iter().for_each(|it| executor::give_up(rt, it, Some(Verdict::Bounced(None))));
-    if !rt.ledger.waiting.is_empty() {
-        rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
+    start_waiting(rt, usize::MAX);
+    let count = rt.ledger.waiting.kinds().len();
+    if count == 0 {
+        return;
     }
+    let first = if count > KINDS_AT_ONCE { rt.random.random_range(0..count) } else { 0 };
+    let kinds = rt.ledger.waiting.kinds().cycle().skip(first).take(count.min(KINDS_AT_ONCE));
+    let may_move = |ticket: &Ticket| rt.executor.get(ticket).is_some_and(|it| it.leeway != Leeway::None);
+    let queues = kinds.filter(|kind| are_elsewhere(rt, kind)).map(|kind| rt.ledger.waiting.queue(kind));
+    let moved = queues.flat_map(|queue| queue.rev().take(PASSED_ON).filter(may_move));
+    Vec::from_iter(moved).into_iter().for_each(|it| executor::give_up(rt, it, Some(Verdict::Bounced(None))));
+    rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
 }
 
 pub fn list(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, only_free: bool) {

@@ -11,7 +11,7 @@ use hopstep_protocol::actors::Resources;
 use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Remark};
 use hopstep_protocol::{JobId, ObjectId, PeerId, Ticket};
 use hopstep_runtime::view::actors::route;
-use hopstep_runtime::view::resources::{holders, waiters};
+use hopstep_runtime::view::resources::{awaited_by, holders};
 use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
@@ -95,7 +95,7 @@ fn gathered_for(rt: &Runtime<impl Host>, is_it: impl Fn(&Purpose) -> bool) -> BT
 
 /// Resumes the attempt, or those that hold a resource for which it waits. Gives the results that they wait for.
 fn resume(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Vec<ObjectId> {
-    let wanted = waiters(rt).find(|(_, queue)| queue.contains(&ticket)).map(|(wanted, _)| wanted);
+    let wanted = awaited_by(rt, ticket);
     let is_rival = |held: &Resources| wanted.is_some_and(|it| it.keys().any(|name| held.contains_key(name)));
     // One at a time, as that may be enough.
     let rival =

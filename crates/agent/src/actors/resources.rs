@@ -1,28 +1,62 @@
 //! An attempt that waits for a GPU or a resource goes at the pace of those who hold that here, while any is paused.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use hopstep_protocol::Ticket;
+use hopstep_protocol::actors::Resources;
 use hopstep_protocol::debug::{Pace, Paced};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::resources::{holders, waiters};
+use hopstep_runtime::view::resources::{awaited_by, holders, waiters};
 
 use super::{pace_of, set_pace};
 use crate::runtime::Host;
 
+/// The slowest holder of each resource that a paused attempt has.
+#[derive(Default, PartialEq)]
+pub(crate) struct PausedResources(BTreeMap<String, Paced>);
+
+impl PausedResources {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn pace_for(&self, wanted: &Resources) -> Option<Paced> {
+        wanted.keys().filter_map(|name| self.0.get(name.as_str())).copied().max()
+    }
+}
+
+/// The attempt has begun or ceased to wait for resources, or to hold them.
+#[cold]
+pub(crate) fn on_changed(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    pace_waiter(rt, ticket);
+    if awaited_by(rt, ticket).is_none() {
+        review(rt);
+    }
+}
+
+/// There may be very many waiters, so they are looked at only as a pause begins or ends.
 #[cold]
 pub(crate) fn review(rt: &mut Runtime<impl Host>) {
-    let paced = holders(rt).map(|(holder, held)| (held, pace_of(rt, holder)));
-    let paused = Vec::from_iter(paced.filter(|(_, pace)| pace.pace == Pace::Paused));
-    let mut held: Vec<(Ticket, Paced)> = Vec::new();
-    for (wanted, queue) in waiters(rt) {
-        let rivals = paused.iter().filter(|(held, _)| wanted.keys().any(|name| held.contains_key(name)));
-        if let Some(pace) = rivals.map(|(_, pace)| *pace).max() {
-            held.extend(queue.iter().map(|waiter| (*waiter, pace)));
+    let mut paused = PausedResources::default();
+    for (holder, held) in holders(rt) {
+        let pace = pace_of(rt, holder);
+        for name in held.keys().filter(|_| pace.pace == Pace::Paused) {
+            let slowest = paused.0.entry(name.to_string()).or_default();
+            *slowest = pace.max(*slowest);
         }
     }
-    let now = BTreeSet::from_iter(held.iter().map(|(waiter, _)| *waiter));
-    let before = std::mem::replace(&mut rt.agent.actors.behind_holders, now);
-    held.extend(before.difference(&rt.agent.actors.behind_holders).map(|freed| (*freed, Paced::default())));
-    held.into_iter().for_each(|(waiter, pace)| set_pace(rt, waiter, pace));
+    if std::mem::replace(&mut rt.agent.paused_resources, paused) != rt.agent.paused_resources {
+        Vec::from_iter(waiters(rt)).into_iter().for_each(|waiter| pace_waiter(rt, waiter));
+    }
+}
+
+fn pace_waiter(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    match awaited_by(rt, ticket).and_then(|wanted| rt.agent.paused_resources.pace_for(wanted)) {
+        Some(pace) => {
+            rt.agent.actors.behind_holders.insert(ticket);
+            set_pace(rt, ticket, pace);
+        }
+        None if rt.agent.actors.behind_holders.remove(&ticket) => set_pace(rt, ticket, Paced::default()),
+        None => {}
+    }
 }

@@ -125,7 +125,8 @@ hooks! {
     /// Its route or its mailbox may have changed.
     fn actor_changed(rt: &mut Runtime<H>, actor: TaskId) where rt.agent.is_awake();
     /// Who holds GPUs and resources here, or who waits for them.
-    fn resources_changed(rt: &mut Runtime<H>) where !rt.agent.is_dormant();
+    /// The attempt has begun or ceased to wait for resources, or to hold them.
+    fn resources_changed(rt: &mut Runtime<H>, ticket: Ticket) where !rt.agent.is_dormant();
     fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket)
         where rt.agent.may_have_touched(instance) || rt.agent.may_have_touched(call);
     /// `is_idle` says that the instance has answered all its earlier calls.

@@ -56,7 +56,7 @@ pub mod requests {
 }
 
 pub mod resources {
-    pub use crate::resources::{holders, is_holder, waiters};
+    pub use crate::resources::{awaited_by, holders, is_holder, waiters};
 }
 
 pub mod room {

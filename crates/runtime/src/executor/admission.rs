@@ -111,6 +111,8 @@ pub struct Admission {
     uses: FxHashMap<WorkerId, ProcessUse>,
     /// How many tasks here are paused, or wait for one that is. Those have an allowance of their own.
     held_waits: u32,
+    /// Their classes, as last counted.
+    held_by_class: FxHashMap<TaskClass, u32>,
 }
 
 impl Admission {
@@ -157,11 +159,18 @@ impl Admission {
         self.is_crowded() && self.waiting_of(job) >= MANY_WAITING.max(least)
     }
 
-    fn has_turn(&self, class: &TaskClass) -> bool {
+    fn has_turn(&self, class: &TaskClass, is_marked: bool) -> bool {
         let share = self.allowance().min(self.waiting) / self.by_client.len().max(1) as u32;
         !self.is_crowded()
             || self.by_client.get(&class.client).is_none_or(|its| *its < share)
             || !self.by_class.contains_key(class)
+            // A marked task may pause in its turn, and keep its process.
+            || self.is_held(class) && !(is_marked && self.sixteenths >= 14)
+    }
+
+    /// Whether all of the class that wait here wait for a resume.
+    fn is_held(&self, class: &TaskClass) -> bool {
+        self.held_by_class.get(class).is_some_and(|held| Some(held) >= self.by_class.get(class))
     }
 
     pub fn note_blocked(&mut self, spec: &Spec, is_shared: bool) -> Footprint {
@@ -230,8 +239,9 @@ pub(super) fn admit(
         return false;
     }
     let class = TaskClass::of(spec);
-    let has_turn =
-        attempt.need >= Need::Awaited || !history.may_block() || admission.has_turn(&class) && !is_paced;
+    let has_turn = attempt.need >= Need::Awaited
+        || !history.may_block()
+        || admission.has_turn(&class, attempt.debug.lane().is_some()) && !is_paced;
     if has_turn && has_memory || attempt.need == Need::Overdue || may_step_in(rt, ticket) {
         return true;
     }
@@ -358,12 +368,13 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
     let open = admission.deferred.iter().filter(|(class, queue)| {
         let is_held_back = |oldest: &Ticket| class.depth == 0 && intake::holds_back(rt, *oldest);
-        admission.has_turn(class) && !queue.first().is_some_and(is_held_back)
+        admission.has_turn(class, false) && !queue.first().is_some_and(is_held_back)
     });
     let fits = |ticket: &&Ticket| has_memory(rt, **ticket) || may_step_in(rt, **ticket);
     let mut due = Vec::new();
     for (_, queue) in open {
-        let mut queue = queue.iter();
+        let mut queue =
+            queue.iter().filter(|it| admission.held_by_class.is_empty() || !is_behind_pause(rt, **it));
         due.extend(queue.by_ref().take(room).take_while(fits));
         let (newest, oldest) = (queue.rev().take(room), due.len());
         due.extend(newest.take_while(|it| rt.executor.attempts[it].is_rushed).take_while(fits));
@@ -375,10 +386,25 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
 }
 
+#[cold]
+fn count_held(rt: &mut Runtime<impl Host>) {
+    let held = rt.executor.attempts.values().filter(|it| it.footprint.is_some() && it.debug.has_pause());
+    held.for_each(|it| *rt.executor.admission.held_by_class.entry(TaskClass::of(&it.spec)).or_default() += 1);
+}
+
+/// Whether the deferred attempt gets no turn until a resume.
+pub(super) fn is_behind_pause(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
+    let class = TaskClass::of(&attempt.spec);
+    admission.is_held(&class) && !admission.has_turn(&class, attempt.debug.lane().is_some())
+}
+
 pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
     paused_memory::end_detours(rt);
     rt.executor.admission.reservations.paused = 0;
+    rt.executor.admission.held_by_class.clear();
     if !rt.agent.is_dormant() {
+        count_held(rt);
         paused_memory::get_round_pauses(rt);
     }
     let deepest = rt.executor.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());

@@ -9,7 +9,7 @@ use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::{Failure, Ticket};
 use rustc_hash::FxHashMap;
 
-use super::admission::FORK_GAP;
+use super::admission::{FORK_GAP, is_behind_pause};
 use super::{AttemptState, attempts};
 use crate::agent::DebugAttempt;
 use crate::timers::Alarm;
@@ -79,7 +79,9 @@ pub(super) fn get_round_pauses(rt: &mut Runtime<impl Host>) {
     admission.reservations.paused = paused;
     for ticket in admission.deferred().collect::<Vec<_>>() {
         let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
-        if rt.executor.admission.reservations.has_room_beside(&attempt.spec, paused) {
+        if is_behind_pause(rt, ticket) {
+            agent::awaits_resume(rt, ticket, true);
+        } else if rt.executor.admission.reservations.has_room_beside(&attempt.spec, paused) {
             agent::awaits_resume(rt, ticket, false);
         } else if !sends_away(rt, ticket) {
             let does = awaits_resume(rt, ticket);

@@ -253,3 +253,33 @@ fn a_parentless_stop_in_a_job_that_a_catch_has_left_has_its_ancestors_marked_aga
     bench.tell(N1, paused(&[who(2, N1), who(3, N1)], 1, Reason::Hardcoded, None));
     assert!(bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Sweep { .. }))));
 }
+
+/// A catch of `count` tasks, which 500 of one job match at once.
+fn matched_in_a_wide_job(count: u32) -> Bench {
+    let mut bench = Bench::new();
+    bench.tell(client(), Notice::Subscribe);
+    bench.ask(Request::Catch(CatchSpec { count, ..CatchSpec::next("price") }));
+    bench.sent();
+    for serial in 0..500 {
+        let (ticket, task) =
+            (hopstep_protocol::Ticket(serial), hopstep_protocol::TaskId { origin: 9, serial });
+        bench.tell(N1, Notice::Matched { ticket, catch: 1, job: JOB, task });
+    }
+    bench
+}
+
+#[test]
+fn a_full_catch_keeps_few_siblings_of_its_match_waiting() {
+    assert_eq!(takes(&mut matched_in_a_wide_job(1)), [(N1, false); 500 - 1 - 16]);
+}
+
+#[test]
+fn the_matches_of_one_job_share_an_attach() {
+    let attaches =
+        |bench: &mut Bench| bench.sent().iter().filter(|it| matches!(it.1, Command::Attach { .. })).count();
+    let mut bench = matched_in_a_wide_job(500);
+    assert_eq!(attaches(&mut bench), 1);
+    // They may have come too late for the first.
+    owner_passes_it_to(&mut bench, &[]);
+    assert_eq!(attaches(&mut bench), 1);
+}

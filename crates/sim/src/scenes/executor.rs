@@ -25,10 +25,14 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
+        Self::new_as(&the_node())
+    }
+
+    pub fn new_as(member: &Member) -> Self {
         let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
         let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
         let code = Blob { id: CODE, functions: ["f".to_owned()].into(), bytes: Default::default() };
-        node.on_member(&the_node());
+        node.on_member(member);
         node.on_message(CLIENT, Message::Blob(code));
         Self { node, owner: CLIENT, tasks: Mint::new(CLIENT, WorkerId::CLIENT) }
     }

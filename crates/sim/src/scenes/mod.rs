@@ -38,6 +38,8 @@ mod turns;
 mod unmarked;
 mod warm_nodes;
 mod warming;
+mod widths;
+mod work;
 mod zones;
 
 use std::time::Duration;

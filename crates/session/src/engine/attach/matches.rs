@@ -17,11 +17,16 @@ use crate::engine::recent::Recent;
 use crate::limits::MAX_PAUSED;
 use crate::{Error, EventKind, Result, Stop};
 
+/// A match that waits frees its slot for a sibling, which may match too. So a long line would take in the whole job.
+const MOST_IN_LINE: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Matches {
     /// Oldest first.
     waiting: BTreeMap<u64, Match>,
     next_round: Duration,
+    /// An attach visits every task of its job, so a job has one under way. These matches wait to begin the next.
+    next_to_attach: BTreeMap<JobId, BTreeSet<u64>>,
     /// The jobs that were attached for a match that came to nothing. Their markers may be only partly undone.
     left: Recent<JobId, MAX_PAUSED>,
 }
@@ -87,8 +92,11 @@ impl Matches {
 impl Engine {
     pub(crate) fn on_matched(&mut self, at: AttemptAt, catch: u32, job: JobId, task: TaskId) {
         self.catches.note_seen(catch);
-        let may_replace =
-            self.matches.waiting.len() < MAX_PAUSED && self.matches.reserved(catch).any(|it| it == job);
+        let in_line =
+            self.matches.matching(|it| it.stage == Stage::InLine && (it.catch, it.job) == (catch, job));
+        let may_replace = self.matches.waiting.len() < MAX_PAUSED
+            && in_line.len() < MOST_IN_LINE
+            && self.matches.reserved(catch).any(|it| it == job);
         if !self.catch_has_room(catch) && !may_replace {
             return self.command(at.peer, Command::Take { ticket: at.ticket, take: false });
         }
@@ -104,19 +112,36 @@ impl Engine {
     pub(crate) fn review_matches(&mut self) {
         let unwanted = self.matches.matching(|it| it.stage != Stage::Taken && !self.catches.has(it.catch));
         unwanted.into_iter().for_each(|key| _ = self.drop_match(key));
+        let mut full = BTreeSet::new();
         for key in self.matches.matching(|it| it.stage == Stage::InLine) {
-            if self.matches.waiting.get(&key).is_some_and(|it| self.catch_has_room(it.catch)) {
+            let Some(catch) = self.matches.waiting.get(&key).map(|it| it.catch) else { continue };
+            if !full.contains(&catch) && self.catch_has_room(catch) {
                 self.matches.waiting.entry(key).and_modify(|it| it.stage = UNATTACHED);
                 self.attach_for(key);
+            } else {
+                full.insert(catch);
             }
         }
         self.push_catches_if_changed();
     }
 
     fn attach_for(&mut self, key: u64) {
-        if let Some(job) = self.matches.waiting.get(&key).map(|it| it.job) {
-            self.attach_at_owner(job, true, move |engine, begun| engine.after_tree(key, job, begun));
+        let Some(job) = self.matches.waiting.get(&key).map(|it| it.job) else { return };
+        if let Some(next) = self.matches.next_to_attach.get_mut(&job) {
+            next.insert(key);
+            return;
         }
+        self.matches.next_to_attach.insert(job, BTreeSet::new());
+        self.attach_at_owner(job, true, move |engine, begun| {
+            let next = engine.matches.next_to_attach.remove(&job).unwrap_or_default();
+            engine.after_tree(key, job, begun);
+            for key in next {
+                engine.take_if_attached(key);
+                if engine.matches.is_attaching(key) {
+                    engine.attach_for(key);
+                }
+            }
+        });
     }
 
     fn after_tree(&mut self, key: u64, job: JobId, begun: Result<Begun>) {

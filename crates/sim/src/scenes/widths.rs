@@ -1,0 +1,213 @@
+//! An event costs no more than what it changes, however much else waits.
+
+use std::time::Duration;
+
+use hopstep_protocol::actors::Resources;
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Config, Debug, FromTracer, Hold, LaunchDebug, Marker, Pace, Paused, Reason,
+    SessionRoute, StopId,
+};
+use hopstep_protocol::peer::{Leeway, Message, Run, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{JobId, Member, Mint, Outcome, Spec, TaskId, Ticket, WorkerId};
+use hopstep_runtime::{MemoryUse, Runtime, Settings};
+
+use super::executor::Scene;
+use super::work::assert_linear;
+use super::{CLIENT, NODE, SECOND, SESSION, call, the_node};
+use crate::host::SimHost;
+use crate::value::Value;
+
+const ROUTE: SessionRoute = SessionRoute { session: SESSION, via: NODE };
+
+/// A client whose marked tasks are on one node.
+struct Caller {
+    client: Runtime<SimHost>,
+    tasks: Vec<TaskId>,
+}
+
+impl Caller {
+    fn launch(width: usize) -> Self {
+        let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+        let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+        client.on_member(&Member { name: "n0".into(), ..the_node() });
+        client.on_worker(WorkerId::CLIENT, FromWorker::Debug(Box::new(FromTracer::Enlist(ROUTE))));
+        let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
+        let tasks = Vec::from_iter((0..width).map(|_| mint.task(1)));
+        for task in &tasks {
+            let mut call = call(*task);
+            call.options.node = Some("n0".into());
+            let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), ..Default::default() }));
+            client
+                .on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug }));
+        }
+        client.settle();
+        Self { client, tasks }
+    }
+
+    fn wait_for_one(&mut self) {
+        let (by, objects) = (Ticket::CLIENT, self.tasks.iter().map(|task| task.result(0)).collect());
+        let waiting = Waiting { by, request: 1, objects, timeout: None, aside: false, marking: true };
+        self.client.on_worker(WorkerId::CLIENT, FromWorker::Wait { waiting, count: 1 });
+        self.client.settle();
+    }
+
+    fn hear(&mut self, after: Duration, message: Message) {
+        self.client.set_time(self.client.now + after);
+        self.client.on_message(NODE, message);
+        self.client.settle();
+    }
+
+    fn pauses(&mut self, index: usize) {
+        let (task, hold) = (self.tasks[index], Hold::new(Pace::Paused, Pace::Paused));
+        let hold = AgentMessage::Hold { task, attempt: 1, hold, lag: Default::default() };
+        self.hear(Duration::ZERO, Message::Debug(Box::new(Debug::Agent(hold))));
+    }
+
+    fn returns(&mut self, index: usize, after: Duration) {
+        let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(Vec::new(), false))].into());
+        let (task, transfer) = (self.tasks[index], Default::default());
+        self.hear(after, Message::Done { task, attempt: 1, verdict, transfer });
+    }
+
+    fn answer(&self) -> Option<&[u32]> {
+        self.client.host.told.iter().find_map(|(_, message)| match message {
+            ToWorker::Reply { reply: Reply::Ready(ready), .. } => Some(&ready[..]),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn results_that_come_behind_a_paused_one_do_not_each_cost_the_whole_wait() {
+    assert_linear(|width| {
+        let mut caller = Caller::launch(width);
+        caller.wait_for_one();
+        caller.pauses(0);
+        caller.returns(1, SECOND);
+        (2..width).for_each(|index| caller.returns(index, Duration::from_micros(20)));
+        assert_eq!(caller.answer(), None);
+        caller.returns(0, Duration::ZERO);
+        assert_eq!(caller.answer(), Some(&[0][..]));
+    });
+}
+
+#[test]
+fn a_long_wait_tells_of_all_that_was_ready_so_that_the_next_need_not_ask() {
+    let mut caller = Caller::launch(100);
+    (10..90).for_each(|index| caller.returns(index, SECOND));
+    caller.client.set_time(caller.client.now + SECOND);
+    caller.wait_for_one();
+    assert_eq!(caller.answer(), Some(&Vec::from_iter(10..90)[..]));
+}
+
+/// A node with a million seats, whose tasks each take some.
+struct Hall {
+    scene: Scene,
+    mint: Mint,
+}
+
+const SEATS: u64 = 1_000_000;
+
+fn seats(count: u64) -> Resources {
+    [("seat".into(), count)].into()
+}
+
+impl Hall {
+    fn new() -> Self {
+        let scene = Scene::new_as(&Member { resources: seats(SEATS), ..the_node() });
+        Self { scene, mint: Mint::new(CLIENT, WorkerId::CLIENT) }
+    }
+
+    fn send(&mut self, wanted: u64, marker: Option<Marker>) {
+        let mut call = call(self.mint.task(1));
+        call.options.change_process(|process| {
+            process.resources.extend(seats(wanted).into_iter().filter(|_| wanted > 0))
+        });
+        let spec =
+            Spec { job: JobId(call.task), call, depth: 0, callers: 0, lineage: Default::default() }.into();
+        let (sharing, haste, deps, loans) = Default::default();
+        let marker = marker.map(Box::new);
+        let run = Run { spec, attempt: 1, sharing, leeway: Leeway::None, haste, deps, loans, marker };
+        self.scene.node.on_message(CLIENT, Message::Run(run));
+        self.scene.node.settle();
+    }
+
+    fn start(&mut self) -> (WorkerId, Ticket) {
+        let offered = self.scene.offered();
+        self.scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+        self.scene.node.host.told.clear();
+        offered
+    }
+}
+
+#[test]
+fn tasks_that_come_to_wait_for_a_paused_ones_resource_are_each_held_once() {
+    assert_linear(|width| {
+        let mut hall = Hall::new();
+        hall.send(SEATS, Some(Marker::new(ROUTE)));
+        hall.scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+        let (worker, ticket) = hall.start();
+        let (stop, (step, frames, args, call)) = (StopId { ticket, serial: 1 }, Default::default());
+        let paused = Paused { stop, reason: Reason::Hardcoded, step, frames, args, call };
+        hall.scene.tracer_says(worker, FromTracer::Paused(paused));
+        hall.scene.node.host.sent.clear();
+        (0..width).for_each(|_| hall.send(1, None));
+        let holds =
+            hall.scene.debug_messages().filter(|it| matches!(it, Debug::Agent(AgentMessage::Hold { .. })));
+        assert_eq!(holds.count(), width);
+    });
+}
+
+#[test]
+fn a_release_does_not_go_through_every_amount_that_is_wanted() {
+    assert_linear(|width| {
+        let mut hall = Hall::new();
+        (0..width as u64).for_each(|less| hall.send(SEATS - less, None));
+        for _ in 0..width {
+            let (worker, ticket) = hall.start();
+            hall.scene.returns(worker, ticket);
+        }
+        assert!(hall.scene.node.executor.is_empty());
+    });
+}
+
+#[test]
+fn a_small_demand_behind_very_many_large_ones_still_gets_what_is_free() {
+    let mut hall = Hall::new();
+    [2, SEATS - 2].into_iter().for_each(|wanted| hall.send(wanted, None));
+    (3..200).chain([2]).for_each(|wanted| hall.send(wanted, None));
+    let (worker, ticket) = hall.start();
+    hall.scene.returns(worker, ticket);
+    hall.scene.pass(SECOND);
+    let holders = hopstep_runtime::view::resources::holders(&hall.scene.node);
+    assert_eq!(Vec::from_iter(holders.map(|(_, held)| held.clone())), [seats(SEATS - 2), seats(2)]);
+}
+
+/// A node with this many sixteenths of its memory in use, where the first call of a function is paused.
+fn paused_on_a_full_node(sixteenths: u64) -> Hall {
+    let mut hall = Hall::new();
+    let (limit, used) = (16 << 30, sixteenths << 30);
+    hall.scene.pause_a_task();
+    hall.scene.node.on_memory(MemoryUse { limit, used, left: limit - used, workers: Vec::new() });
+    hall.mint.task(1);
+    hall.scene.node.host.sent.clear();
+    hall
+}
+
+#[test]
+fn a_pause_on_a_full_node_does_not_keep_its_functions_turn() {
+    for (sixteenths, is_marked, starts) in
+        [(13, false, true), (13, true, true), (14, false, true), (14, true, false)]
+    {
+        let mut hall = paused_on_a_full_node(sixteenths);
+        hall.send(0, is_marked.then(|| Marker::new(ROUTE)));
+        (1..5).for_each(|round| hall.scene.pass(round * SECOND / 20));
+        let has_started = hall.scene.node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_)));
+        let is_held = hall.scene.debug_messages().any(
+            |it| matches!(it, Debug::Agent(AgentMessage::Hold { hold, .. }) if hold.result >= Pace::Stopped),
+        );
+        assert_eq!(has_started, starts, "{sixteenths} {is_marked}");
+        assert!(has_started || is_held, "its timeouts must stop while it waits for the resume");
+    }
+}
