@@ -9,8 +9,9 @@ from hopstep import _core, _ray, _resources
 _NAMESPACE = "ACTOR_NAMESPACE_OF_HOPSTEP"
 # A node that a client has started must not give that namespace to other clients' tasks.
 os.environ.pop(_NAMESPACE, None)
-# Whether this process is an actor's, and whether that has called `exit_actor`.
-is_actor = is_exiting = False
+# Whether this process is an actor's, and what `@remote` made of its class.
+is_actor = False
+actors_class: type | None = None
 
 
 def set_namespace(name: str | None) -> None:
@@ -18,6 +19,13 @@ def set_namespace(name: str | None) -> None:
         os.environ.pop(_NAMESPACE, None)
     else:
         os.environ[_NAMESPACE] = name
+
+
+def with_namespace(state: object) -> object:
+    """With `module_state="fresh"` no variable travels, so the namespace goes by itself."""
+    from hopstep._modules._sections import Call
+
+    return (Call(set_namespace, name), state) if (name := os.environ.get(_NAMESPACE)) else state
 
 
 def namespace() -> str:

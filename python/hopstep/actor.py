@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar, cast
 
 from hopstep import _context, _core
 from hopstep.exceptions import RayActorError
@@ -235,7 +235,6 @@ def exit_actor() -> NoReturn:
     """Ends the actor whose method calls this. It is not restarted."""
     if not _context.is_actor:
         raise TypeError("exit_actor() works only inside an actor")
-    _context.is_exiting = True
     _core.end_actor("it called exit_actor()")
     raise SystemExit(0)
 
@@ -321,6 +320,43 @@ def _refuse_subclass(cls: type, /, **kwargs: object) -> NoReturn:
     )
 
 
+class _Remote(type):
+    """In an actor's process, what is assigned to its class goes to the base, where `self` looks."""
+
+    def __setattr__(cls, name: str, value: object) -> None:
+        if cls is _context.actors_class and _is_users(cls, name):
+            setattr(cls.__bases__[0], name, value)
+        else:
+            super().__setattr__(name, value)
+
+    def __delattr__(cls, name: str) -> None:
+        if cls is _context.actors_class and _is_users(cls, name):
+            delattr(cls.__bases__[0], name)
+        else:
+            super().__delattr__(name)
+
+
+@functools.cache
+def _metaclass_over(metaclass: type) -> Any:
+    return _Remote if metaclass is type else type(metaclass.__name__, (_Remote, metaclass), {})
+
+
+def _is_users(remote_class: type, name: str) -> bool:
+    # A class that 0.7.0 saved has no such list.
+    own = vars(remote_class).get("_hopstep_own", [name])
+    return name not in own and not name.startswith("__")
+
+
+def _plain_class(remote_class: type) -> type:
+    """The class of this process's instance, with all that has been assigned to `remote_class`."""
+    plain = remote_class.__bases__[0]
+    for name in [it for it in vars(remote_class) if _is_users(remote_class, it)]:
+        setattr(plain, name, vars(remote_class)[name])
+        delattr(remote_class, name)
+    _context.actors_class = remote_class
+    return plain
+
+
 def _remote_class(plain: type, options: _Options) -> type:
     """What `@remote` makes of a class. It is a subclass, so that it travels as any class does."""
     _check(options)
@@ -335,6 +371,6 @@ def _remote_class(plain: type, options: _Options) -> type:
         "options": classmethod(_options),
         "remote": classmethod(_remote),
     }
-    metaclass: Any = type(plain)
-    made: type = metaclass(plain.__name__, (plain,), members)
-    return made
+    made: Any = _metaclass_over(type(plain))(plain.__name__, (plain,), members)
+    made._hopstep_own = frozenset([*vars(made), "_hopstep_own"])
+    return cast(type, made)

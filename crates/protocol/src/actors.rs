@@ -19,11 +19,16 @@ pub const MEMORY: &str = "memory";
 pub const VISIBLE_DEVICES: &str = "CUDA_VISIBLE_DEVICES";
 pub const MAX_GPUS: u32 = 1024;
 
+/// It rounds down, so that six sixths fit in one, but never to nothing. The product may fall just short of a whole number.
+pub fn thousandths(amount: f64) -> u64 {
+    ((amount * 1000.0 + 1e-6) as u64).max((amount > 0.0).into())
+}
+
 /// Checks the amounts that a user has named, and leaves out those of zero.
 pub fn custom_resources(amounts: BTreeMap<String, f64>) -> Result<Resources, String> {
     let checked = |(name, amount): (String, f64)| match &*name {
         CPU | GPU | MEMORY => Err(format!("{name:?} has an option of its own, and cannot be in resources")),
-        _ if (0.0..=1e12).contains(&amount) => Ok((name, ((amount * 1000.0).round() as u64).max(1))),
+        _ if (0.0..=1e12).contains(&amount) => Ok((name, thousandths(amount))),
         _ => Err(format!("the amount of {name:?} must be from 0 to 1e12, not {amount}")),
     };
     amounts.into_iter().filter(|(_, amount)| *amount != 0.0).map(checked).collect()
@@ -75,7 +80,7 @@ pub struct Will {
     pub call: Call,
     pub blobs: Vec<Blob>,
     pub loans: Vec<Loan>,
-    /// Those of its constructor's ref arguments. One that has none yet is among the loans.
+    /// Those of the refs that its constructor's arguments lead to. One that has none here is among the loans.
     pub values: Vec<(ObjectId, Outcome)>,
     /// The client that such a loan names as its owner, and that one's gateway.
     pub client: Option<(PeerId, PeerId)>,
@@ -144,10 +149,12 @@ pub enum ActorMessage {
         epoch: u32,
         concurrency: u32,
     },
-    /// Owner to executor: kill any instance. Answered by `Stopped`.
+    /// Owner to executor: end any instance. Answered by `Stopped`, once its process has exited.
     Stop {
         actor: TaskId,
         restarts: bool,
+        /// It runs no exit handlers.
+        is_forced: bool,
     },
     Stopped(TaskId),
     /// Caller to executor: the calls that follow are for this epoch.
@@ -172,6 +179,8 @@ pub enum ActorMessage {
         call: Box<Call>,
         blobs: Vec<Blob>,
         loans: Vec<Loan>,
+        /// Those that its maker has, of all the refs that the call leads to.
+        values: Vec<(ObjectId, Outcome)>,
     },
     /// Owner to registrar. Answered by `Registered`.
     Register(Name, TaskId),
@@ -214,6 +223,10 @@ pub enum ActorMessage {
     Disown(TaskId),
     /// As `Find`, for a handle whose lender is lost.
     Seek(TaskId, u64),
+    /// Executor to owner: this detached actor's instance has outlived their channel. Answered by `Claim` or `Stop`.
+    InDoubt(TaskId),
+    /// Executor to caller, ahead of the verdicts of calls that may be sent again: no later one is taken before an `Open`.
+    Shut(TaskId),
 }
 
 impl ActorMessage {
@@ -249,10 +262,11 @@ pub enum ActorRequest {
         by: Ticket,
         call: Ticket,
     },
-    /// The instance ends, and is not restarted.
+    /// The instance ends. Only after a crash may it be restarted.
     Exit {
         by: Ticket,
         why: String,
+        is_crash: bool,
     },
     Kill {
         actor: TaskId,

@@ -41,6 +41,8 @@ pub struct Profile {
     pub is_low: bool,
     /// As `Confinement::run`.
     pub confined: Option<u64>,
+    /// It runs one actor, which must find nothing that tasks have left, and must not lose that if it is killed.
+    pub is_for_actor: bool,
 }
 
 impl Profile {
@@ -53,6 +55,7 @@ impl Profile {
             is_shared: false,
             is_low: false,
             confined: None,
+            is_for_actor: false,
         }
     }
 
@@ -66,6 +69,7 @@ impl Profile {
             is_shared,
             is_low: call.options.tenant.is_low,
             confined: call.options.confined_run(),
+            is_for_actor: call.options.actor().is_some(),
         }
     }
 
@@ -76,6 +80,7 @@ impl Profile {
             == (tenant.client, call.code, threads_for(call), is_shared, tenant.is_low)
             && self.env == call.options.process().env
             && self.confined == call.options.confined_run()
+            && self.is_for_actor == call.options.actor().is_some()
     }
 }
 
@@ -207,6 +212,8 @@ pub enum Reply {
     SavedAsShared,
     /// For `Submit`, if its key names this other job.
     SavedAs(JobId),
+    /// For `Submit`, if the job leads to a handle that would not work in it.
+    HasHandle,
     /// For `AskRoom`: whether the task may go on launching.
     Room(bool),
     Nodes(Vec<String>),

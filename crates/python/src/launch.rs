@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::saved::{JobState, Naming, clipped};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
-use hopstep_protocol::{Call, JobId, Options, Outcome, Role, TaskId};
+use hopstep_protocol::{Call, JobId, Options, Outcome, Role, TaskId, Ticket};
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
@@ -89,7 +89,9 @@ pub fn wait_for_room(py: Python<'_>, caller: &Caller) -> PyResult<()> {
     if let Port::Client(client) = &caller.link.port {
         return client.wait_for_room(py);
     }
-    let Some(attempt) = caller.attempt.as_ref().filter(|attempt| attempt.ration.is_spent()) else {
+    let Some(attempt) =
+        caller.attempt.as_ref().filter(|attempt| attempt.ration.is_spent() && !attempt.is_cleaning_up(py))
+    else {
         return Ok(());
     };
     // The first question keeps the slot, so that other tasks come between two launches only under overload.
@@ -137,9 +139,7 @@ impl Invocation<'_, '_> {
             && JobId(task).client().is_none()
             && pickled.refs.iter().any(|it| it.get().is_handle.load(Relaxed))
         {
-            return Err(PyTypeError::new_err(
-                "a saved job outlives an actor's handle, so it cannot take one: use get_actor() in the job",
-            ));
+            return Err(refuse_handle());
         }
         let mut args = pickled.take_payload();
         // Last, as pickling can import modules, and shows what the task can reach.
@@ -190,17 +190,29 @@ impl Invocation<'_, '_> {
         call: Call,
         send: impl FnOnce(Launch) -> PyResult<T>,
     ) -> PyResult<T> {
-        let py = self.function.py();
         #[cfg(feature = "debugger")]
         if hopstep_tracer::is_engaged() || caller.tape().is_some() {
             return self.send_debugged(caller, call, send);
         }
         send(Launch {
-            by: caller.live_ticket(py)?,
+            by: self.sender(caller)?,
             call,
             #[cfg(feature = "debugger")]
             debug: None,
         })
+    }
+
+    /// A cancel does not reach a task's calls of actors, so it may make them as it cleans up.
+    #[inline(always)]
+    fn sender(&self, caller: &Caller) -> PyResult<Ticket> {
+        match caller
+            .attempt
+            .as_ref()
+            .filter(|it| it.is_cleaning_up(self.function.py()) && self.options.callee().is_some())
+        {
+            Some(attempt) => Ok(attempt.ticket),
+            None => caller.live_ticket(self.function.py()),
+        }
     }
 
     /// Shows the call to the tape and the tracer on its way to `send`.
@@ -248,10 +260,10 @@ impl Invocation<'_, '_> {
                 may_stop,
             };
             return hopstep_tracer::launch(launching, |debug| {
-                send(Launch { by: caller.live_ticket(py)?, call, debug })
+                send(Launch { by: self.sender(caller)?, call, debug })
             })?;
         }
-        send(Launch { by: caller.live_ticket(py)?, call, debug: None })
+        send(Launch { by: self.sender(caller)?, call, debug: None })
     }
 
     /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword
@@ -497,6 +509,7 @@ pub fn submit<'py>(
         |launch| caller.ask(py, request, FromWorker::Submit { request, launch, naming }, Slot::Freed);
     match invocation.with_launch(&caller, id.0, submit)? {
         Reply::Saved(Ok(())) => Ok(Job::new(id)),
+        Reply::HasHandle => Err(refuse_handle()),
         Reply::SavedAsShared => Ok(Job::new(shared_id)),
         Reply::SavedAs(job) => Ok(Job::new(job)),
         // The failed job has expired meanwhile.
@@ -520,6 +533,12 @@ pub fn submit<'py>(
         }
         other => Err(errors::unexpected(&other)),
     }
+}
+
+fn refuse_handle() -> PyErr {
+    PyTypeError::new_err(
+        "a saved job outlives an actor's handle, so it cannot take one: use get_actor() in the job",
+    )
 }
 
 fn key_bytes<'a>(key: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {

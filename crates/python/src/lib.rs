@@ -23,6 +23,7 @@ mod link;
 mod log_records;
 mod memory;
 mod options;
+mod parcels;
 mod pickle_files;
 mod pickling;
 mod recording;
@@ -157,6 +158,7 @@ mod _core {
         #[cfg(feature = "debugger")]
         crate::session::register(module)?;
         crate::actors::register(module)?;
+        crate::parcels::register(module)?;
         crate::state::register(module)?;
         crate::function::make_first_object_with_a_dict(module.py())?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))

@@ -213,6 +213,11 @@ impl Received {
         Ok(Self { bytes: payload.bytes, refs: payload.refs.into_iter().map(wrap).collect::<PyResult<_>>()? })
     }
 
+    /// For a pickle whose refs this process has already.
+    pub fn of_held(bytes: Bytes, refs: Vec<Py<ObjectRef>>) -> Self {
+        Self { bytes, refs: refs.into_iter().map(|it| (it.get().id, it)).collect() }
+    }
+
     /// Unpickles it. This works once.
     pub fn load<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let bytes = std::mem::take(&mut self.bytes);

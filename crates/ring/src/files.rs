@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,14 +42,18 @@ const MOST_FILES: u64 = 1 << 15;
 const SPARE_DISK_BYTES: u64 = 4 << 30;
 const WRITE_POLL: Duration = Duration::from_micros(100);
 
+/// A serial, and then a byte that is 1 once the value is complete.
+const TRAILER_BYTES: usize = 9;
+
+/// No two values of one process have the same.
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
+
 /// How another process finds a value's file.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileName {
     pid: u32,
     descriptor: i32,
-    inode: u64,
     length: u64,
-    /// No two values of one process have the same.
     serial: u64,
 }
 
@@ -62,34 +66,31 @@ impl FileName {
     /// The pages are writable, and a write is seen by this mapping alone. It waits until the file is complete.
     pub fn map(&self) -> io::Result<MmapMut> {
         let file = File::open(format!("/proc/{}/fd/{}", self.pid, self.descriptor))?;
-        // The lock lasts as long as the mapping, and tells the node that the value is in use.
-        let _ = file.try_lock_shared();
-        loop {
-            let found = file.metadata()?;
-            let is_original = found.ino() == self.inode && found.len() <= self.length;
-            if !is_original && !self.was_moved_to(&file, found.len()) {
-                return Err(io::Error::other("the node could not keep this value: its disk may be full"));
-            }
-            if found.len() >= self.length {
-                // SAFETY: nothing writes to the file once it is complete.
-                return unsafe {
-                    MmapOptions::new().len(self.length as usize).no_reserve_swap().map_copy(&file)
-                };
-            }
+        while !self.is_complete_in(&file)? {
             thread::sleep(WRITE_POLL);
         }
+        // The lock lasts as long as the mapping, and tells the node that the value is in use.
+        let _ = file.try_lock_shared();
+        // SAFETY: nothing writes to the file once it is complete.
+        unsafe { MmapOptions::new().len(self.length as usize).no_reserve_swap().map_copy(&file) }
     }
 
-    /// What follows the value in a file that has taken the place of its first.
-    fn trailer(&self) -> Vec<u8> {
-        wire::encode_one(self)
+    /// What ends the value's file, from before any reader has its name.
+    fn trailer(&self, is_complete: bool) -> [u8; TRAILER_BYTES] {
+        let mut trailer = [is_complete.into(); TRAILER_BYTES];
+        trailer[..8].copy_from_slice(&self.serial.to_le_bytes());
+        trailer
     }
 
-    fn was_moved_to(&self, file: &File, size: u64) -> bool {
-        let trailer = self.trailer();
-        let mut found = vec![0; trailer.len()];
-        size == self.length + trailer.len() as u64
-            && file.read_exact_at(&mut found, self.length).is_ok_and(|()| found == trailer)
+    /// Fails for any other file. A freed value's descriptor and inode number both go to later ones.
+    fn is_complete_in(&self, file: &File) -> io::Result<bool> {
+        let mut found = [0; TRAILER_BYTES];
+        // With the size right, these bytes are no value's own.
+        let has_trailer = file.metadata()?.len() == self.length + TRAILER_BYTES as u64
+            && file.read_exact_at(&mut found, self.length).is_ok();
+        [false, true].into_iter().find(|it| has_trailer && found == self.trailer(*it)).ok_or_else(|| {
+            io::Error::other("the node no longer has this value: it was freed, or the disk is full")
+        })
     }
 }
 
@@ -191,7 +192,7 @@ impl Copy {
     }
 
     pub fn trailer(&self) -> Vec<u8> {
-        self.1.iter().flat_map(|stored| stored.name).flat_map(|name| name.trailer()).collect()
+        self.1.iter().flat_map(|stored| stored.name).flat_map(|name| name.trailer(true)).collect()
     }
 
     /// Gives how much memory that has freed.
@@ -245,22 +246,22 @@ pub struct Files {
     pub budget: u64,
     pub folder: PathBuf,
     has_workers: bool,
-    serial: u64,
     shared: Arc<Shared>,
     writer: Option<mpsc::SyncSender<Unwritten>>,
     packs: Packs,
 }
 
-type Unwritten = (ObjectId, Bytes, Arc<File>, Arc<Stored>);
+/// With whether the value was put together in that file.
+type Unwritten = (ObjectId, Bytes, Arc<File>, bool, Arc<Stored>);
 
 impl Files {
     /// Without workers, a value within the budget stays where it is.
     pub fn new(folder: PathBuf, budget: u64, has_workers: bool) -> Self {
-        let (serial, shared, writer, packs): (_, Arc<Shared>, _, _) = Default::default();
+        let (shared, writer, packs): (Arc<Shared>, _, _) = Default::default();
         if has_workers {
             spool::use_memory_files(memory_file, shared.in_files.clone());
         }
-        Self { budget, folder, has_workers, serial, shared, writer, packs }
+        Self { budget, folder, has_workers, shared, writer, packs }
     }
 
     pub fn in_memory(&self) -> u64 {
@@ -317,7 +318,9 @@ impl Files {
         let fits = self.in_memory() + length <= self.budget;
         // With no file, the value is only copied to each reader.
         let wants_file = (self.has_workers || !fits) && self.has_file_for(value.len());
-        let (file, name) = wants_file.then(|| self.create(fits, &value).ok()).flatten().unzip();
+        let whole = (wants_file && fits).then(|| spool::take_memory_file(&value)).flatten();
+        let is_written = whole.is_some();
+        let (file, name) = wants_file.then(|| self.create(fits, whole, length).ok()).flatten().unzip();
         let memory = if fits || file.is_none() { length } else { 0 };
         self.shared.in_memory.fetch_add(memory, Relaxed);
         self.shared.files.fetch_add(file.is_some().into(), Relaxed);
@@ -332,7 +335,7 @@ impl Files {
         let value = Bytes::from_owner(Copy::new(value, &stored));
         let has_own_thread =
             |job| value.len() >= SLOW_BYTES && thread::Builder::new().spawn(|| write(job)).is_ok();
-        if let Some(job) = file.map(|file| (id, value.clone(), file, stored))
+        if let Some(job) = file.map(|file| (id, value.clone(), file, is_written, stored))
             && !has_own_thread(job.clone())
         {
             match self.writer() {
@@ -365,19 +368,24 @@ impl Files {
         Bytes::from_owner(Counted(value, self.shared.clone()))
     }
 
-    fn create(&mut self, is_in_memory: bool, value: &[u8]) -> io::Result<(Arc<File>, FileName)> {
-        let length = value.len() as u64;
+    fn create(
+        &self,
+        is_in_memory: bool,
+        whole: Option<File>,
+        length: u64,
+    ) -> io::Result<(Arc<File>, FileName)> {
         let file = if is_in_memory {
-            spool::take_memory_file(value).map_or_else(memory_file, Ok)?
+            whole.map_or_else(memory_file, Ok)?
         } else {
-            let file = tempfile::tempfile_in(&self.folder)?;
+            let (file, size) = (tempfile::tempfile_in(&self.folder)?, length + TRAILER_BYTES as u64);
             // A full disk shows here, before any reader has the name.
-            rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, length)?;
+            rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, size)?;
             file
         };
-        self.serial += 1;
-        let (pid, descriptor, inode) = (std::process::id(), file.as_raw_fd(), file.metadata()?.ino());
-        Ok((file.into(), FileName { pid, descriptor, inode, length, serial: self.serial }))
+        let serial = NEXT_SERIAL.fetch_add(1, Relaxed);
+        let name = FileName { pid: std::process::id(), descriptor: file.as_raw_fd(), length, serial };
+        file.write_all_at(&name.trailer(false), length)?;
+        Ok((file.into(), name))
     }
 
     /// What to send a worker in place of this value.
@@ -407,11 +415,10 @@ pub(crate) fn has_disk_for(folder: &Path, length: u64) -> bool {
     statvfs(folder).is_ok_and(is_roomy)
 }
 
-fn write((id, value, file, stored): Unwritten) {
+fn write((id, value, file, is_written, stored): Unwritten) {
     let (file, Some(name)) = (&*file, stored.name) else { return };
-    // It may have been put together there.
-    let is_written = file.metadata().is_ok_and(|found| found.len() == name.length);
-    let mapped = (&*file).write_all(if is_written { &[] } else { &value }).and_then(|()| {
+    let mapped = file.write_all_at(if is_written { &[] } else { &value }, 0).and_then(|()| {
+        file.write_all_at(&name.trailer(true), name.length)?;
         // A file on disk takes no seals.
         let _ = fcntl_add_seals(file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW);
         // SAFETY: nothing writes to the file any more.
@@ -428,11 +435,11 @@ fn write((id, value, file, stored): Unwritten) {
             values.push(Moved { id, from: value, to: Bytes::from_owner(Mapped(mapped)) });
             waiting.iter().for_each(Waker::wake_by_ref);
         }
-        Err(_) if file.metadata().is_ok_and(|found| found.len() == name.length) => {}
+        Err(_) if name.is_complete_in(file).unwrap_or(false) => {}
         Err(_) => {
             // This fails those that wait for the file. Later readers get the value itself.
             stored.shared.names.lock().remove(&value.as_ptr().addr());
-            let _ = file.set_len(name.length + 1);
+            let _ = file.set_len(name.length);
         }
     }
     stored.shared.done.fetch_add(name.length, Relaxed);

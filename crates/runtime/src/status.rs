@@ -40,7 +40,10 @@ impl<H: Host> Runtime<H> {
     }
 
     pub fn is_relied_on(&self) -> bool {
-        self.objects.is_relied_on(|id| crate::actors::is_heritable(self, id.0))
+        let in_wills = crate::actors::loans_in_wills(self);
+        self.objects.is_relied_on(|peer, id| {
+            crate::actors::is_heritable(self, id.0) || in_wills.contains(&(peer, id))
+        })
     }
 
     pub fn stats(&self) -> Stats {

@@ -3,8 +3,8 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import contextvars
 import inspect
-import os
 import threading
 import traceback
 from typing import Any
@@ -18,7 +18,7 @@ BUILT_IN = {"__ray_ready__": lambda: True, "__ray_terminate__": actor.exit_actor
 
 def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: Any) -> None:
     """Serves calls until the attempt is interrupted."""
-    plain = remote_class.__bases__[0]
+    plain = actor._plain_class(remote_class)
     _context.is_actor = True
     if inspect.getmembers(plain, inspect.iscoroutinefunction):
         asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
@@ -63,11 +63,7 @@ def _fail_to_construct(error: BaseException) -> None:
 
 
 def _fail(letter: _core.Letter, error: BaseException) -> None:
-    if isinstance(error, SystemExit) and not _context.is_exiting:
-        os._exit(1)
     letter.fail(error.with_traceback(error.__traceback__ and error.__traceback__.tb_next))
-    if isinstance(error, SystemExit):
-        raise error
 
 
 def _run(instance: object, letter: _core.Letter) -> None:
@@ -78,8 +74,15 @@ def _run(instance: object, letter: _core.Letter) -> None:
         _fail(letter, error)
 
 
+def _adopt(constructors: contextvars.Context) -> None:
+    for variable, value in constructors.items():
+        variable.set(value)
+
+
 def _serve_threaded(instance: object, threads: int) -> None:
-    pool = concurrent.futures.ThreadPoolExecutor(threads)
+    pool = concurrent.futures.ThreadPoolExecutor(
+        threads, initializer=_adopt, initargs=(contextvars.copy_context(),)
+    )
     calls: dict[int, Any] = {}
     try:
         while True:
@@ -116,6 +119,8 @@ async def _serve_async(
         asyncio.get_running_loop(),
     )
     calls: dict[int, Any] = {}
+    # The mail thread's is empty. Each call's task copies this one.
+    context = contextvars.copy_context()
 
     async def run(letter: _core.Letter) -> None:
         try:
@@ -134,7 +139,11 @@ async def _serve_async(
         with contextlib.suppress(KeyboardInterrupt, RuntimeError):  # The instance has ended.
             while True:
                 loop.call_soon_threadsafe(
-                    _start, calls, lambda it: loop.create_task(run(it)), *_core.next_mail(most)
+                    _start,
+                    calls,
+                    lambda it: loop.create_task(run(it)),
+                    *_core.next_mail(most),
+                    context=context,
                 )
 
     threading.Thread(target=fetch, name="hopstep-mail", daemon=True).start()

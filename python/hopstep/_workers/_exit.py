@@ -3,12 +3,14 @@
 import contextlib
 import gc
 import io
+import os
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NoReturn
 
 from hopstep._files import leaving, tables
 from hopstep._modules import _leaving, _restore
@@ -112,3 +114,18 @@ def _drop_globals() -> None:
 def _is_programs(namespace: dict[str, Any]) -> bool:
     is_shipped = isinstance(namespace.get("__loader__"), _importer._Loader)
     return is_shipped or namespace.get("__name__") == "__main__"
+
+
+def end_forked_child(error: BaseException) -> NoReturn:
+    """As a script ends by this exception. The exit handlers are its parent's, so none runs."""
+    code = error.code if isinstance(error, SystemExit) else 1
+    if not isinstance(error, SystemExit):
+        traceback.print_exception(error)
+    elif not isinstance(code, int | None):
+        print(code, file=sys.stderr)
+    # This closes the files that its functions had open.
+    traceback.clear_frames(error.__traceback__)
+    for stream in sys.stdout, sys.stderr:
+        with contextlib.suppress(Exception):
+            stream.flush()
+    os._exit(code if isinstance(code, int) else code is not None)

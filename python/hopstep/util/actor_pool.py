@@ -9,6 +9,10 @@ from hopstep import _core
 _Call = Callable[[Any, Any], "_core.ObjectRef[Any]"]
 
 
+class _Map:
+    is_replaced = has_lost_results = False
+
+
 class ActorPool:
     """Gives each value to an idle actor, by a function of both that returns a ref."""
 
@@ -17,6 +21,7 @@ class ActorPool:
         # In the order of submission.
         self._running: dict[_core.ObjectRef[Any], Any] = {}
         self._waiting: deque[tuple[_Call, Any]] = deque()
+        self._last_map = _Map()
 
     def map(self, fn: _Call, values: Iterable[Any]) -> Iterator[Any]:
         """The results, in the order of the values. Those of earlier calls are dropped."""
@@ -27,11 +32,23 @@ class ActorPool:
         return self._map(fn, values, self.get_next_unordered)
 
     def _map(self, fn: _Call, values: Iterable[Any], take: Callable[[], Any]) -> Iterator[Any]:
+        # They may come from an earlier map.
+        values = list(values)
+        self._last_map.is_replaced, self._last_map.has_lost_results = True, bool(self._running)
+        self._last_map = _Map()
         while self._running:
             self._await(list(self._running), None, False)
         for value in values:
             self.submit(fn, value)
-        return (take() for _ in iter(self.has_next, False))
+        return self._results(self._last_map, take)
+
+    def _results(self, own: _Map, take: Callable[[], Any]) -> Iterator[Any]:
+        while not own.is_replaced and self.has_next():
+            yield take()
+        if own.has_lost_results:
+            raise RuntimeError(
+                "a later map of the pool has dropped this one's results: read them first"
+            )
 
     def submit(self, fn: _Call, value: Any) -> None:
         if self._idle:

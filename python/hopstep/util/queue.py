@@ -1,49 +1,108 @@
-"""A queue that tasks and actors can share."""
+"""A queue that tasks and actors can share.
+
+No call that waits moves an item, as its caller may have given up. It only says when to try again.
+"""
 
 import asyncio
-from collections.abc import Iterable
+import contextlib
+from collections import OrderedDict, deque
+from collections.abc import Callable, Generator, Iterable
 from queue import Empty, Full
 from typing import Any
 
 from hopstep import _core, actor
+from hopstep.exceptions import RayActorError
 
 __all__ = ["Empty", "Full", "Queue"]
+
+# As `_core.pack` gives it.
+_Parcel = tuple[bytes, list[Any], list[Any]]
+# It yields each ref whose value it needs.
+_Steps = Generator[Any, Any, Any]
+# How long a waiter that was woken has, before others are.
+_TURN_SECONDS = 0.05
+
+
+class _Line:
+    """The calls that wait for items, or for room. Only as many are woken as can be served."""
+
+    def __init__(self, count: Callable[[], int]) -> None:
+        self._count = count
+        self._waiters: OrderedDict[asyncio.Future[None], None] = OrderedDict()
+        # Those that were woken, and have yet to come.
+        self._expected = 0
+        self._reminder: asyncio.TimerHandle | None = None
+
+    async def wait(self, timeout: float | None) -> float | None:
+        """Gives the time that is left."""
+        loop = asyncio.get_running_loop()
+        began, turn = loop.time(), loop.create_future()
+        self._waiters[turn] = None
+        self.wake()
+        try:
+            await asyncio.wait([turn], timeout=timeout)
+        finally:
+            self._waiters.pop(turn, None)
+        return timeout and max(0, timeout - (loop.time() - began)) if turn.done() else 0
+
+    def note_served(self, count: int) -> None:
+        self._expected = max(0, self._expected - count)
+
+    def wake(self) -> None:
+        while self._waiters and self._expected < self._count():
+            self._waiters.popitem(last=False)[0].set_result(None)
+            self._expected += 1
+        if self._waiters and self._count() > 0 and not self._reminder:
+            self._reminder = asyncio.get_running_loop().call_later(_TURN_SECONDS, self._remind)
+
+    def _remind(self) -> None:
+        """Those that are expected may never come."""
+        self._reminder, self._expected = None, 0
+        self.wake()
 
 
 class _Items:
     def __init__(self, maxsize: int) -> None:
-        self._queue: asyncio.Queue[Any] = asyncio.Queue(maxsize)
+        self._maxsize, self._parcels = maxsize, deque[_Parcel]()
+        self._getters = _Line(self.size)
+        self._putters = _Line(lambda: maxsize - self.size())
 
     def size(self) -> int:
-        return self._queue.qsize()
+        return len(self._parcels)
 
-    async def put(self, item: Any, timeout: float | None) -> bool:
-        try:
-            async with asyncio.timeout(timeout):
-                await self._queue.put(item)
-        except TimeoutError:
+    async def await_item(self, timeout: float | None) -> float | None:
+        return await self._getters.wait(timeout)
+
+    async def await_room(self, timeout: float | None) -> float | None:
+        return await self._putters.wait(timeout)
+
+    def put(self, parcels: list[_Parcel]) -> bool:
+        if 0 < self._maxsize < self.size() + len(parcels):
             return False
+        for _, _, handles in parcels:
+            for handle in handles:
+                _core.note_handle(handle)
+        self._parcels.extend(parcels)
+        self._putters.note_served(len(parcels))
+        self._getters.wake()
         return True
 
-    async def get(self, timeout: float | None) -> list[Any] | None:
-        try:
-            async with asyncio.timeout(timeout):
-                return [await self._queue.get()]
-        except TimeoutError:
+    def take(self, count: int) -> list[_Parcel] | None:
+        if count > self.size():
             return None
+        parcels = [self._parcels.popleft() for _ in range(count)]
+        self._getters.note_served(count)
+        self._putters.wake()
+        return parcels
 
-    def put_all(self, items: list[Any]) -> bool:
-        if 0 < self._queue.maxsize < self.size() + len(items):
-            return False
-        for item in items:
-            self._queue.put_nowait(item)
-        return True
-
-    def get_many(self, count: int) -> list[Any] | None:
-        return [self._queue.get_nowait() for _ in range(count)] if count <= self.size() else None
+    def put_back(self, parcels: list[_Parcel] | None) -> None:
+        if parcels:
+            self._parcels.extendleft(reversed(parcels))
+            self._getters.wake()
 
 
-_Actor: Any = actor._remote_class(_Items, {})
+# A call that waits must never keep out the one that would end its wait.
+_Actor: Any = actor._remote_class(_Items, {"max_concurrency": 1 << 30})
 _Actor.__qualname__ = "_Actor"
 
 
@@ -53,15 +112,45 @@ def _patience(block: bool, timeout: float | None) -> float | None:
     return timeout if block else 0
 
 
-def _check_put(was_put: bool) -> None:
-    if not was_put:
-        raise Full
+def _pack(items: Iterable[Any]) -> list[_Parcel]:
+    return [_core.pack(item, "a queue's item") for item in items]
 
 
-def _check_got(items: list[Any] | None) -> list[Any]:
-    if items is None:
-        raise Empty
-    return items
+def _run(steps: _Steps) -> Any:
+    try:
+        ref = next(steps)
+        while True:
+            try:
+                value = _core.get(ref)
+            except BaseException as error:
+                ref = steps.throw(error)
+            else:
+                ref = steps.send(value)
+    except StopIteration as end:
+        return end.value
+
+
+async def _run_async(steps: _Steps) -> Any:
+    try:
+        ref = next(steps)
+        while True:
+            try:
+                value = await ref
+            except BaseException as error:
+                ref = steps.throw(error)
+            else:
+                ref = steps.send(value)
+    except StopIteration as end:
+        return end.value
+
+
+def _wait(call: Any) -> _Steps:
+    try:
+        return (yield call)
+    except BaseException:
+        with contextlib.suppress(RuntimeError):  # The client has shut down.
+            _core.cancel(call)
+        raise
 
 
 class Queue:
@@ -88,17 +177,57 @@ class Queue:
     def full(self) -> bool:
         return 0 < self.maxsize <= self.qsize()
 
+    def _put(self, item: Any, left: float | None) -> _Steps:
+        # A ref stands for its value, as in any call.
+        parcels = _pack([(yield item) if isinstance(item, _core.ObjectRef) else item])
+        while not (yield self.actor.put.remote(parcels)):
+            if left == 0:
+                raise Full
+            left = yield from _wait(self.actor.await_room.remote(left))
+
+    def _take(self, count: int, left: float | None) -> _Steps:
+        while True:
+            taken = self.actor.take.remote(count)
+            try:
+                parcels = yield taken
+            except BaseException as error:
+                if not isinstance(error, RayActorError):
+                    self._put_back(taken)
+                raise
+            if parcels is not None:
+                return self._unpack(parcels)
+            if left == 0:
+                raise Empty
+            left = yield from _wait(self.actor.await_item.remote(left))
+
+    def _unpack(self, parcels: list[_Parcel]) -> list[Any]:
+        items: list[Any] = []
+        try:
+            for pickle, refs, _ in parcels:
+                items.append(_core.unpack(pickle, refs))
+        except BaseException as error:
+            # One that cannot be loaded would stop every later `get`, so the error takes its place.
+            if isinstance(error, Exception):
+                del parcels[len(items)]
+            self._put_back(parcels)
+            raise
+        return items
+
+    def _put_back(self, parcels: Any) -> None:
+        with contextlib.suppress(RuntimeError):  # The client has shut down.
+            self.actor.put_back.remote(parcels)
+
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        _check_put(_core.get(self.actor.put.remote(item, _patience(block, timeout))))
+        _run(self._put(item, _patience(block, timeout)))
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
-        return _check_got(_core.get(self.actor.get.remote(_patience(block, timeout))))[0]
+        return _run(self._take(1, _patience(block, timeout)))[0]
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        _check_put(await self.actor.put.remote(item, _patience(block, timeout)))
+        await _run_async(self._put(item, _patience(block, timeout)))
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        return _check_got(await self.actor.get.remote(_patience(block, timeout)))[0]
+        return (await _run_async(self._take(1, _patience(block, timeout))))[0]
 
     def put_nowait(self, item: Any) -> None:
         self.put(item, block=False)
@@ -108,13 +237,15 @@ class Queue:
 
     def put_nowait_batch(self, items: Iterable[Any]) -> None:
         """Puts all, or none."""
-        _check_put(_core.get(self.actor.put_all.remote(list(items))))
+        if not _core.get(self.actor.put.remote(_pack(items))):
+            raise Full
 
     def get_nowait_batch(self, num_items: int) -> list[Any]:
         """Gets so many, or none."""
         if num_items < 0:
             raise ValueError("num_items must be at least 0")
-        return _check_got(_core.get(self.actor.get_many.remote(num_items)))
+        items: list[Any] = _run(self._take(num_items, 0))
+        return items
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the queue's actor. Without `force`, the calls that were made before come first."""

@@ -228,8 +228,9 @@ fn fresh(py: Python<'_>) -> PyResult<Arc<Code>> {
     if let Some((_, code)) = known.filter(|(known, _)| *known == stamp) {
         return Ok(code);
     }
-    let code =
-        Code::new(&bundle::current(py)?, &imported!(py, "hopstep._modules._snapshot", "of_hook")?.call0()?)?;
+    let hook = imported!(py, "hopstep._modules._snapshot", "of_hook")?.call0()?;
+    let state = imported!(py, "hopstep._context", "with_namespace")?.call1((hook,))?;
+    let code = Code::new(&bundle::current(py)?, &state)?;
     *FRESH.lock() = Some((stamp, code.clone()));
     Ok(code)
 }

@@ -169,6 +169,13 @@ impl Attempt {
         self.ended.store(true, SeqCst);
     }
 
+    /// It has been interrupted, and this thread is in a `finally` or an `except`.
+    #[inline]
+    pub fn is_cleaning_up(&self, py: Python<'_>) -> bool {
+        let is_handling = || crate::imported!(py, "sys", "exception")?.call0().map(|it| !it.is_none());
+        self.is_interrupted() && !self.has_ended() && is_handling().unwrap_or(false)
+    }
+
     pub fn check_alive(&self, py: Python<'_>) -> PyResult<()> {
         if self.is_interrupted() || self.has_ended() { Err(self.why_over(py)) } else { Ok(()) }
     }

@@ -7,7 +7,7 @@ use hopstep_protocol::actors::{self, ActorReply, ActorRequest};
 use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, FromWorker};
 use hopstep_protocol::{JobId, Labels, Spec, TaskId, Ticket};
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PySystemExit, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -60,12 +60,19 @@ pub struct Served {
 #[pyfunction]
 #[pyo3(signature = (_error, /))]
 pub fn end_constructor(_py: Python<'_>, _error: Option<Bound<'_, PyAny>>) -> PyResult<()> {
+    end_if_forked(_py, _error.as_ref());
     #[cfg(feature = "debugger")]
     hopstep_tracer::leave_constructor(
         _py,
         _error.map(PyErr::from_value).filter(|it| is_failure(_py, it)).as_ref(),
     )?;
     Ok(())
+}
+
+fn end_if_forked(py: Python<'_>, error: Option<&Bound<'_, PyAny>>) {
+    if Worker::get().is_none_or(|worker| !worker.link().is_open()) {
+        task::end_forked_child(py, error.cloned().map(PyErr::from_value));
+    }
 }
 
 /// Whether the debugger may stop for it. `exit_actor` and `kill` raise others.
@@ -112,10 +119,15 @@ pub fn next_mail(py: Python<'_>, concurrency: u32) -> PyResult<(Vec<Letter>, Vec
 /// Ends this actor for good. Its attempt is then interrupted.
 #[pyfunction]
 pub fn end_actor(py: Python<'_>, why: String) -> PyResult<()> {
+    end_instance(py, why, false)
+}
+
+fn end_instance(py: Python<'_>, why: String, is_crash: bool) -> PyResult<()> {
+    end_if_forked(py, None);
     let (instance, worker) = (attempts::required()?, Worker::get().expect("an attempt has a worker"));
     output::flush_wrappers(py);
     output::flush(worker, &instance);
-    worker.send(&FromWorker::Actors(Box::new(ActorRequest::Exit { by: instance.ticket, why })));
+    worker.send(&FromWorker::Actors(Box::new(ActorRequest::Exit { by: instance.ticket, why, is_crash })));
     Ok(())
 }
 
@@ -191,6 +203,7 @@ impl Letter {
     }
 
     fn answer(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        end_if_forked(value.py(), None);
         #[cfg(feature = "debugger")]
         let _unseen = self.leave(value.py(), None).map(|()| hopstep_tracer::unseen())?;
         let (name, returns) = (self.name(), self.spec.call.options.returns as usize);
@@ -218,8 +231,14 @@ impl Letter {
 
     /// Raises if the instance itself is to end.
     fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
+        end_if_forked(error.py(), Some(&error));
         let (py, error) = (error.py(), PyErr::from_value(error));
         self.instance.check_alive(py)?;
+        // After `exit_actor` this is no news.
+        if error.is_instance_of::<PySystemExit>(py) {
+            end_instance(py, format!("{} raised {:?}", self.name(), error.value(py)), true)?;
+            return Err(error);
+        }
         #[cfg(feature = "debugger")]
         let _unseen = self.leave(py, Some(&error)).map(|()| hopstep_tracer::unseen())?;
         let retry = task::is_retried(py, self.worker, &self.spec.call.options, &error).unwrap_or(false);

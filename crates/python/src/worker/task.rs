@@ -144,7 +144,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     attempt.called_at.store(stopwatch.loaded.as_nanos() as u64, Relaxed);
     let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
     if !worker.link().is_open() {
-        die("a process that a task forked has returned from the task");
+        end_forked_child(py, value.err());
     }
     #[cfg(feature = "debugger")]
     let mut value = value;
@@ -187,6 +187,16 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let spent = stopwatch.stop(task.samples());
     worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending, spent });
     attempt.ticket
+}
+
+/// The child has left the task's function, or an actor's method. It must not go on as a second worker.
+#[cold]
+pub(super) fn end_forked_child(py: Python<'_>, error: Option<PyErr>) -> ! {
+    let end = |error: PyErr| {
+        imported!(py, "hopstep._workers._exit", "end_forked_child")?.call1((error.into_value(py),))
+    };
+    drop(error.map(end));
+    die("a process that a task forked has returned from the task")
 }
 
 impl<'py> Task<'py> {

@@ -2,11 +2,13 @@
 //!
 //! The heir has the will as a deputy, or gets one from the instance's node. It then *claims* the instance, which answers
 //! its callers all the while.
+//!
+//! A lost channel ends no running instance. It is *in doubt*, and answers nobody, until its owner or an heir claims it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopstep_protocol::actors::{ActorMessage, Will, WillChange};
-use hopstep_protocol::peer::{Message, Transfer, Verdict};
+use hopstep_protocol::peer::{Message, Provenance, Transfer, Verdict};
 use hopstep_protocol::{Failure, ObjectId, PeerId, TaskId, Ticket};
 
 use super::{lives, mailboxes, send, wills};
@@ -28,9 +30,12 @@ pub(super) struct Heirs {
     revoked: VecDeque<TaskId>,
     /// The latest actors whose instances here have ended for good, as an heir may yet claim one.
     exited: VecDeque<TaskId>,
+    /// The same for all instances that have run here, each with its epoch.
+    ran: VecDeque<(TaskId, u32)>,
+    in_doubt: BTreeSet<TaskId>,
 }
 
-fn remember(latest: &mut VecDeque<TaskId>, actor: TaskId) {
+fn remember<T>(latest: &mut VecDeque<T>, actor: T) {
     latest.drain(..(latest.len() + 1).saturating_sub(MOST_REMEMBERED));
     latest.push_back(actor);
 }
@@ -119,7 +124,7 @@ pub(super) fn seek_heirs(rt: &mut Runtime<impl Host>) {
         send(rt, heir, ActorMessage::Noted(0));
     }
     for instance in Vec::from_iter(rt.actors.heirs.instances.values().copied()) {
-        if awaits_heir(rt, instance) {
+        if outlives_loss(rt, instance) && rt.peers.is_gone(rt.executor[&instance].owner) {
             let attempt = &rt.executor[&instance];
             let (call, place) = (attempt.spec.call.clone(), (attempt.number, Some(rt.me)));
             let values = attempt.deps.iter().flatten().map(|value| value.outcome.clone());
@@ -130,12 +135,29 @@ pub(super) fn seek_heirs(rt: &mut Runtime<impl Host>) {
     }
 }
 
-/// Such an attempt is not abandoned with its owner.
-pub fn awaits_heir(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+/// Such an attempt is not abandoned with its owner, or with the channel to that.
+pub fn outlives_loss(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempt = &rt.executor[&ticket];
     rt.actors.heirs.instances.get(&attempt.spec.call.task) == Some(&ticket)
         && !attempt.owner.is_guest()
-        && rt.peers.is_gone(attempt.owner)
+        && (rt.peers.is_gone(attempt.owner) || attempt.worker().is_some())
+}
+
+pub(super) fn begin_doubts(rt: &mut Runtime<impl Host>, lost: PeerId) {
+    let owned = rt
+        .actors
+        .heirs
+        .instances
+        .iter()
+        .filter(|(_, it)| rt.executor[it].owner == lost && !rt.peers.is_gone(lost));
+    for actor in Vec::from_iter(owned.map(|(actor, _)| *actor)) {
+        rt.actors.heirs.in_doubt.insert(actor);
+        send(rt, lost, ActorMessage::InDoubt(actor));
+    }
+}
+
+pub(super) fn is_in_doubt(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+    rt.actors.heirs.in_doubt.contains(&actor)
 }
 
 pub(super) fn take_will(rt: &mut Runtime<impl Host>, node: PeerId, will: Will) {
@@ -190,7 +212,10 @@ fn unclaimed(rt: &Runtime<impl Host>, heir: PeerId, actor: TaskId) -> Option<Tic
 }
 
 pub(super) fn take_claim(rt: &mut Runtime<impl Host>, heir: PeerId, actor: TaskId, epoch: u32) {
-    if let Some(instance) = unclaimed(rt, heir, actor).filter(|it| rt.executor[it].number == epoch) {
+    let own = rt.actors.heirs.instances.get(&actor).copied().filter(|it| rt.executor[it].owner == heir);
+    if let Some(instance) = unclaimed(rt, heir, actor).or(own).filter(|it| rt.executor[it].number == epoch) {
+        rt.actors.heirs.in_doubt.remove(&actor);
+        rt.actors.changed.insert(actor);
         executor::change_owner(rt, instance, heir, (actor, epoch));
         if let Some(concurrency) = mailboxes::concurrency_of(rt, actor) {
             send(rt, heir, ActorMessage::Started { actor, epoch, concurrency });
@@ -198,8 +223,16 @@ pub(super) fn take_claim(rt: &mut Runtime<impl Host>, heir: PeerId, actor: TaskI
         return;
     }
     end_unclaimed(rt, heir, actor);
-    let failure = if rt.actors.heirs.exited.contains(&actor) { Failure::ActorDied } else { Failure::Crashed };
-    let verdict = Verdict::Failed(failure, "its instance ended as its owner was lost".into());
+    let Heirs { exited, ran, .. } = &rt.actors.heirs;
+    let failure = if exited.contains(&actor) { Failure::ActorDied } else { Failure::Crashed };
+    // One that only waited here has used no restart.
+    let verdict = match failure == Failure::ActorDied
+        || ran.contains(&(actor, epoch))
+        || ran.len() == MOST_REMEMBERED
+    {
+        true => Verdict::Failed(failure, "its instance ended while its owner was out of reach".into()),
+        false => Verdict::Bounced(None),
+    };
     rt.send(heir, Message::Done { task: actor, attempt: epoch, verdict, transfer: Transfer::default() });
 }
 
@@ -226,6 +259,11 @@ pub(super) fn begin(rt: &mut Runtime<impl Host>, owner: PeerId, ticket: Ticket) 
     };
     end_unclaimed(rt, owner, actor);
     if rt.actors.heirs.instances.insert(actor, ticket) != Some(ticket) {
+        // Their owner is the actor's, which the instance may outlive.
+        let stored = rt.executor[&ticket].loans.iter().filter(|loan| loan.provenance == Provenance::Stored);
+        Vec::from_iter(stored.map(|loan| loan.object))
+            .into_iter()
+            .for_each(|id| objects::fetch(rt, id, None));
         executor::prerequisite_ready(rt, ticket);
     }
 }
@@ -234,6 +272,10 @@ pub(super) fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdic
     let actor = rt.executor[&ticket].spec.call.task;
     if rt.actors.heirs.instances.get(&actor) == Some(&ticket) {
         rt.actors.heirs.instances.remove(&actor);
+        rt.actors.heirs.in_doubt.remove(&actor);
+        if rt.executor[&ticket].worker().is_some() {
+            remember(&mut rt.actors.heirs.ran, (actor, rt.executor[&ticket].number));
+        }
         if matches!(verdict, Some(Verdict::Failed(Failure::ActorDied | Failure::Cancelled, _))) {
             remember(&mut rt.actors.heirs.exited, actor);
         }

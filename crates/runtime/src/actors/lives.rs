@@ -2,11 +2,12 @@
 //!
 //! A lost channel does not show that an instance has ended. So a restart waits for its node's word, or its eviction.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorMessage, Name, Place, Seeker};
 use hopstep_protocol::peer::{Abort, Loan, Provenance, Verdict};
-use hopstep_protocol::{Blob, Call, Failure, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Blob, Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 
 use super::wills::{self, Then};
 use super::{heirs, names, routes, send};
@@ -62,8 +63,13 @@ pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, cal
     match rt.actors.names.registrar.filter(|registrar| *registrar != rt.me) {
         Some(owner) => {
             let blobs = code_of(rt, &call);
-            let loans = call.refs().map(|id| objects::lend(rt, owner, id)).collect();
-            send(rt, owner, ActorMessage::Keep { call: Box::new(call), blobs, loans });
+            // Its maker may exit as soon as the actor is registered.
+            let mut values = Vec::new();
+            let loans = wills::add_values(rt, &call, &mut values)
+                .into_iter()
+                .map(|id| objects::lend(rt, owner, id))
+                .collect();
+            send(rt, owner, ActorMessage::Keep { call: Box::new(call), blobs, loans, values });
             objects::borrow(rt, owner, Loan { object: handle, owner, provenance: Provenance::Original });
         }
         None => {
@@ -81,6 +87,7 @@ pub(super) fn keep(
     mut call: Call,
     code: Vec<Blob>,
     loans: Vec<Loan>,
+    values: Vec<(ObjectId, Outcome)>,
 ) {
     let handle = call.task.result(0);
     let is_known = rt.objects.contains_key(&handle) || rt.owner.contains_key(&call.task);
@@ -89,6 +96,7 @@ pub(super) fn keep(
     }
     call.options.tenant.user = names::user_of(rt, from, &call.options.tenant.user).into();
     loans.into_iter().for_each(|loan| objects::borrow(rt, from, loan));
+    objects::load_stored(rt, values);
     own(rt, call, Life::default());
     owner::await_arguments(rt, handle.0);
     code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
@@ -102,7 +110,39 @@ pub(super) fn code_of(rt: &Runtime<impl Host>, call: &Call) -> Vec<Blob> {
 
 /// Whether this is an actor that is owned here, and would get an heir if this node left.
 pub fn is_heritable(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
-    is_detached(rt, actor) && routes::node_of(rt, actor).is_some_and(|node| node != rt.me)
+    rt.actors.lives.get(&actor).is_some_and(|life| life.will.is_some())
+        && rt.owner.get(&actor).is_some_and(|owned| owned.peer() != Some(rt.me))
+}
+
+/// The loans of values that wills hold, each with the node of its actor's instance. That node has fetched them.
+pub fn loans_in_wills(rt: &Runtime<impl Host>) -> BTreeSet<(PeerId, ObjectId)> {
+    let placed =
+        rt.actors.lives.keys().filter(|actor| is_heritable(rt, **actor)).map(|actor| &rt.owner[actor]);
+    let loans =
+        placed.filter_map(|owned| Some((owned.peer()?, &owned.spec.call))).flat_map(|(node, call)| {
+            let inner = call.deps.iter().filter_map(|id| rt.objects.outcome(*id)).flat_map(Outcome::refs);
+            let inner = inner.chain(&call.args.refs).filter(|id| rt.objects.is_stored(**id));
+            inner.chain(call.deps.iter().filter(|id| !rt.objects.is_pending(**id))).map(move |id| (node, *id))
+        });
+    loans.collect()
+}
+
+/// For an attempt whose channel is lost. True if it is a detached actor's, whose node is asked whether it goes on.
+pub fn claims_again(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId) -> bool {
+    let may_go_on = is_detached(rt, actor) && !rt.peers.is_gone(node);
+    if may_go_on {
+        send(rt, node, ActorMessage::Claim { actor, epoch: rt.owner[&actor].attempt });
+    }
+    may_go_on
+}
+
+/// An order to end the instance may have been lost with the channel.
+pub(super) fn settle_doubt(rt: &mut Runtime<impl Host>, node: PeerId, actor: TaskId) {
+    match rt.owner.get(&actor) {
+        Some(owned) if owned.peer() == Some(node) => _ = claims_again(rt, actor, node),
+        Some(_) => {}
+        None => send(rt, node, ActorMessage::Stop { actor, restarts: false, is_forced: true }),
+    }
 }
 
 /// For an heir. The actor has had its name, and may have an instance on that node.
@@ -192,15 +232,15 @@ pub fn note_sent(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId) {
 /// Stops an instance so that it can restart, unless that order is on its way.
 pub(super) fn stop_once(rt: &mut Runtime<impl Host>, actor: TaskId) {
     if rt.actors.lives.get(&actor).is_some_and(|life| life.stops == 0) {
-        stop(rt, actor, true);
+        stop(rt, actor, true, true);
     }
 }
 
-fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
+fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool, is_forced: bool) {
     if let Some(Life { last_node: Some(node), stops, .. }) = rt.actors.lives.get_mut(&actor) {
         *stops += 1;
         let node = *node;
-        send(rt, node, ActorMessage::Stop { actor, restarts });
+        send(rt, node, ActorMessage::Stop { actor, restarts, is_forced });
     }
 }
 
@@ -235,7 +275,7 @@ pub(super) fn note_started(
 }
 
 pub(super) fn end(rt: &mut Runtime<impl Host>, actor: TaskId, why: &str) {
-    stop(rt, actor, false);
+    stop(rt, actor, false, why == KILLED);
     owner::fail(rt, actor, Outcome::Failed(Failure::ActorDied, why.into()));
     // Its name may be asked for again in this very turn.
     bury_if_ended(rt, actor);

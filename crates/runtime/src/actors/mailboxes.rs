@@ -1,7 +1,8 @@
 //! The executor's side of an actor: the calls that wait for its instance, and its answers.
 //!
 //! A call's attempt is never offered to a worker. The instance asks for its mail, and all that a method does is done
-//! by the instance's own attempt. An actor that can restart takes and answers calls only under its node's lease.
+//! by the instance's own attempt. It takes and answers calls only under its node's lease, as it may else have been
+//! declared dead, and another may have its name or its place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
 use hopstep_protocol::{Failure, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{heirs, kills, lives, names, send};
+use super::{exits, heirs, kills, lives, names, send};
 use crate::agent::DebugAttempt;
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
@@ -208,9 +209,10 @@ fn refs_in(ending: &Ending) -> Vec<ObjectId> {
     }
 }
 
-/// False if another instance may have taken this one's place.
+/// False if the instance may have been given up elsewhere.
 fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
-    let mailbox = rt.actors.mailboxes.get_mut(&actor).filter(|it| !it.can_restart || rt.host.has_lease());
+    let is_in_doubt = heirs::is_in_doubt(rt, actor);
+    let mailbox = rt.actors.mailboxes.get_mut(&actor).filter(|_| !is_in_doubt && rt.host.has_lease());
     let Some(mailbox) = mailbox else { return false };
     mailbox.fails_at = None;
     for (call, ending, spent) in std::mem::take(&mut mailbox.answers) {
@@ -231,8 +233,15 @@ fn await_lease(rt: &mut Runtime<impl Host>, actor: TaskId) {
     rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
     if rt.now >= *mailbox.fails_at.get_or_insert(rt.now + LEASE_PATIENCE) {
         mailbox.fails_at = Some(rt.now + FAIL_EVERY);
-        let why = format!("actor {actor} is unavailable: {} cannot reach the voters", rt.name);
-        for call in Vec::from_iter(mailbox.delivered.iter().copied().chain(mailbox.waiting.drain(..))) {
+        let whom = if rt.host.has_lease() { "the oldest node" } else { "the voters" };
+        let why = format!("actor {actor} is unavailable: {} cannot reach {whom}", rt.name);
+        let calls = Vec::from_iter(mailbox.delivered.iter().copied().chain(mailbox.waiting.drain(..)));
+        // A later call that is on its way must not get ahead of these.
+        let callers = calls.iter().filter_map(|call| Some(rt.executor.get(call)?.owner));
+        for caller in Vec::from_iter(callers.filter(|caller| mailbox.callers.remove(caller))) {
+            send(rt, caller, ActorMessage::Shut(actor));
+        }
+        for call in calls {
             executor::give_up(rt, call, Some(Verdict::Failed(Failure::ActorUnavailable, why.clone())));
         }
     }
@@ -334,16 +343,24 @@ pub(super) fn close(rt: &mut Runtime<impl Host>, instance: Ticket, verdict: Opti
     waiting.into_iter().for_each(|call| executor::give_up(rt, call, Some(Verdict::Bounced(None))));
 }
 
-pub(super) fn exit(rt: &mut Runtime<impl Host>, instance: Ticket, why: String) {
-    executor::give_up(rt, instance, Some(Verdict::Failed(Failure::ActorDied, why)));
+pub(super) fn exit(rt: &mut Runtime<impl Host>, instance: Ticket, why: String, is_crash: bool) {
+    let failure = if is_crash { Failure::Crashed } else { Failure::ActorDied };
+    executor::give_up(rt, instance, Some(Verdict::Failed(failure, why)));
 }
 
-pub(super) fn stop(rt: &mut Runtime<impl Host>, owner: PeerId, actor: TaskId, restarts: bool) {
+pub(super) fn stop(
+    rt: &mut Runtime<impl Host>,
+    owner: PeerId,
+    actor: TaskId,
+    restarts: bool,
+    is_forced: bool,
+) {
     heirs::end_unclaimed(rt, owner, actor);
     if let Some(instance) = rt.executor.ticket_of(owner, actor) {
-        rt.executor.set_cancel_mode(owner, actor, CancelMode { is_forced: true, keeps_children: false });
+        rt.executor.set_cancel_mode(owner, actor, CancelMode { is_forced, keeps_children: false });
         let failure = if restarts { Failure::Crashed } else { Failure::ActorDied };
-        executor::give_up(rt, instance, Some(Verdict::Failed(failure, lives::KILLED.into())));
+        let why = if is_forced { lives::KILLED } else { "its maker has ended" };
+        executor::give_up(rt, instance, Some(Verdict::Failed(failure, why.into())));
     }
-    send(rt, owner, ActorMessage::Stopped(actor));
+    exits::tell_once_over(rt, owner, actor);
 }

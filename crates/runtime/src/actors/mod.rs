@@ -2,6 +2,7 @@
 //!
 //! Neither has a launcher. So neither is passed to a later owner, or abandoned with a parent.
 
+mod exits;
 mod heirs;
 mod kills;
 mod listing;
@@ -18,9 +19,10 @@ use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 
-pub use self::heirs::awaits_heir;
+pub use self::exits::note_exited;
+pub use self::heirs::outlives_loss;
 pub use self::listing::list;
-pub use self::lives::{is_heritable, note_given_up, note_sent};
+pub use self::lives::{claims_again, is_heritable, loans_in_wills, note_given_up, note_sent};
 pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
 pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route};
@@ -36,6 +38,9 @@ pub struct Actors {
     kills: kills::Orders,
     deputies: wills::Deputies,
     heirs: heirs::Heirs,
+    exits: exits::Exits,
+    /// The handles here that a process has had as such, and whether the registrar has found each. Not all have a route.
+    handles: BTreeMap<TaskId, bool>,
     /// The routes that lead to a `Queue`.
     queues: BTreeSet<TaskId>,
     /// The actors that are owned here, by the attempt that made each.
@@ -118,6 +123,9 @@ pub fn note_disowned(rt: &mut Runtime<impl Host>, call: &Call) {
 /// Nothing here holds the ref any more.
 #[inline]
 pub fn note_freed(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if !rt.actors.handles.is_empty() {
+        rt.actors.handles.remove(&id.0);
+    }
     if !rt.actors.routes.is_empty() && routes::forget(rt, id.0) {
         lives::end_unused(rt, id.0);
     }
@@ -143,8 +151,9 @@ pub fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Opti
     match rt.executor[&ticket].spec.call.options.actor() {
         Some(&Part::Method(actor)) => mailboxes::withdraw(rt, actor, ticket),
         _ => {
-            heirs::note_concluded(rt, ticket, verdict);
             mailboxes::close(rt, ticket, verdict);
+            heirs::note_concluded(rt, ticket, verdict);
+            exits::note_concluded(rt, ticket);
             lives::end_made_by(rt, ticket, "the actor that made it has ended");
         }
     }
@@ -159,13 +168,19 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         ActorMessage::Started { actor, epoch, concurrency } => {
             lives::note_started(rt, from, actor, epoch, concurrency)
         }
-        ActorMessage::Stop { actor, restarts } => mailboxes::stop(rt, from, actor, restarts),
+        ActorMessage::Stop { actor, restarts, is_forced } => {
+            mailboxes::stop(rt, from, actor, restarts, is_forced)
+        }
+        ActorMessage::InDoubt(actor) => lives::settle_doubt(rt, from, actor),
+        ActorMessage::Shut(actor) => routes::note_shut(rt, from, actor),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
         ActorMessage::CalledBy { actor, call, job } => mailboxes::note_job(rt, from, actor, call, job),
         ActorMessage::Close(actor) => mailboxes::remove_caller(rt, from, actor),
         ActorMessage::Over { actor, epoch } => routes::note_over(rt, actor, epoch),
-        ActorMessage::Keep { call, blobs, loans } => lives::keep(rt, from, *call, blobs, loans),
+        ActorMessage::Keep { call, blobs, loans, values } => {
+            lives::keep(rt, from, *call, blobs, loans, values)
+        }
         ActorMessage::Will(number, change) => heirs::take_change(rt, from, number, change),
         ActorMessage::Noted(number) => wills::take_noted(rt, from, number),
         ActorMessage::MayBegin(actor, ticket) => {
@@ -205,7 +220,7 @@ pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRe
         ActorRequest::Hold(actor) => routes::hold(rt, actor),
         ActorRequest::HoldQueue(actor) => routes::hold_queue(rt, actor),
         ActorRequest::Skipped { by, call } => mailboxes::note_over(rt, by, call),
-        ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
+        ActorRequest::Exit { by, why, is_crash } => mailboxes::exit(rt, by, why, is_crash),
         ActorRequest::Kill { actor, restarts, killer } => kills::kill(rt, actor, restarts, killer),
         ActorRequest::AwaitKill { actor, request } => kills::await_kill(rt, worker, request, actor),
         ActorRequest::Find { by, request, sought } => names::find(rt, worker, by, request, sought),
@@ -218,9 +233,11 @@ pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     mailboxes::lose_caller(rt, peer);
     routes::lose_peer(rt, peer);
     lives::lose_node(rt, peer);
+    exits::lose_owner(rt, peer);
     if !peer.is_guest() {
         wills::choose_deputies(rt, Some(peer));
         heirs::seek_heirs(rt);
+        heirs::begin_doubts(rt, peer);
     }
     names::lose_peer(rt, peer);
     resources::lose_node(rt, peer);
@@ -229,6 +246,16 @@ pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
 /// What a borrower gets if it fetches a handle's ref. No pickle begins so.
 pub const NO_VALUE: Outcome =
     Outcome::Value(Payload { bytes: bytes::Bytes::from_static(b"\0actor"), refs: Vec::new() });
+
+/// It has no value to lose, though it may read as lost once its owner has gone.
+pub fn was_held_as_handle(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    rt.actors.handles.contains_key(&id.0)
+}
+
+/// Whether the actor is known to be named or detached, so that its handle works with no lender.
+pub fn can_be_sought(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+    rt.actors.handles.get(&actor) == Some(&true)
+}
 
 /// Nothing may wait for such a ref, or store it.
 pub fn is_handle(rt: &Runtime<impl Host>, id: ObjectId) -> bool {

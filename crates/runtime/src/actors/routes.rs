@@ -284,6 +284,9 @@ pub(super) fn locate(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, a
 
 /// A node lends a client's ref in its own name. A handle may outlive that node, so its holder finds the client.
 pub(super) fn hold(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if rt.objects.contains_key(&actor.result(0)) {
+        rt.actors.handles.entry(actor).or_default();
+    }
     if !rt.me.is_guest() && lender(rt, actor).is_some_and(|lender| !lender.is_guest()) {
         rt.actors.routes.entry(actor).or_default();
         rt.actors.changed.insert(actor);
@@ -329,6 +332,11 @@ pub(super) fn set_place(rt: &mut Runtime<impl Host>, actor: TaskId, place: Place
 
 pub(super) fn note_over(rt: &mut Runtime<impl Host>, actor: TaskId, epoch: u32) {
     change(rt, actor).into_iter().for_each(|route| route.over = route.over.max(epoch));
+}
+
+/// The node takes no call until it gets another `Open`, which waits for those that are on their way back.
+pub(super) fn note_shut(rt: &mut Runtime<impl Host>, node: PeerId, actor: TaskId) {
+    change(rt, actor).into_iter().for_each(|route| _ = route.opened.take_if(|(its, _)| *its == node));
 }
 
 /// Instances up to this one are over, or are about to be. Only one that has started counts, as no other has an epoch yet.

@@ -3,12 +3,13 @@
 //!
 //! No instance begins, no handle is found and no `kill` is confirmed until every deputy has noted that change.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopstep_protocol::actors::{ActorMessage, Kill, Seeker, Will, WillChange};
 use hopstep_protocol::{Call, ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::{heirs, kills, lives, send};
+use crate::agent::DebugObject;
 use crate::objects::MAX_CARGO_BYTES;
 use crate::{Host, Runtime, objects};
 
@@ -32,22 +33,56 @@ pub(super) enum Then {
     Confirm(Kill),
 }
 
-/// It lends the refs that a restart would need. The values are those of the constructor's ref arguments that are ready.
+/// Adds the values that are here of all the refs that the call leads to, as far as one message holds them. Gives the
+/// refs that are left.
+pub(super) fn add_values(
+    rt: &Runtime<impl Host>,
+    call: &Call,
+    values: &mut Vec<(ObjectId, Outcome)>,
+) -> Vec<ObjectId> {
+    let mut bytes = call.args.bytes.len() + values.iter().map(|(_, it)| it.size()).sum::<usize>();
+    let mut seen = BTreeSet::from_iter(values.iter().map(|(id, _)| *id));
+    let inner = values.iter().flat_map(|(_, value)| value.refs());
+    let (mut unvisited, mut left) =
+        (Vec::from_iter(inner.chain(&call.args.refs).chain(&call.deps).copied()), Vec::new());
+    while let Some(id) = unvisited.pop() {
+        if !seen.insert(id) {
+            continue;
+        }
+        // A `follow` may wait for a result's first reader.
+        let object = rt
+            .objects
+            .get(&id)
+            .filter(|it| it.is_readable() && !(it.debug.is_watched() && it.task.is_some()));
+        let value =
+            object.and_then(|it| it.outcome.as_ref()).filter(|it| it.is_value() && !super::is_handle(rt, id));
+        match value.filter(|it| bytes + it.size() <= MAX_CARGO_BYTES) {
+            Some(value) => {
+                bytes += value.size();
+                unvisited.extend(value.refs());
+                values.push((id, value.clone()));
+            }
+            None => left.push(id),
+        }
+    }
+    left
+}
+
+/// It lends the refs that a restart would need and that have no value here. The values that are given are those of the
+/// constructor's ref arguments that are ready.
 pub(super) fn draw_up(
     rt: &mut Runtime<impl Host>,
     reader: PeerId,
     call: Call,
-    values: Vec<(ObjectId, Outcome)>,
+    mut values: Vec<(ObjectId, Outcome)>,
     (epoch, node): (u32, Option<PeerId>),
 ) -> Box<Will> {
-    let inner = values.iter().flat_map(|(_, value)| value.refs());
-    let mut loans =
-        Vec::from_iter(call.args.refs.iter().chain(inner).map(|id| objects::lend(rt, reader, *id)));
-    let mut client = None;
-    for &id in call.deps.iter().filter(|id| values.iter().all(|(known, _)| known != *id)) {
+    let (mut loans, mut client) = (Vec::new(), None);
+    for id in add_values(rt, &call, &mut values) {
         let mut loan = objects::lend(rt, reader, id);
         // Any other loan of a client's ref is in this node's name, and so is lost with it.
-        let owner = rt.objects.get(&id).map(|it| it.owner).filter(|owner| owner.is_guest());
+        let is_named = |owner: &PeerId| owner.is_guest() && client.is_none_or(|(named, _)| named == *owner);
+        let owner = rt.objects.get(&id).map(|it| it.owner).filter(is_named);
         if let Some(route) = owner.and_then(|owner| Some((owner, rt.host.route_to(owner)?))) {
             (loan.owner, client) = (route.0, Some(route));
         }

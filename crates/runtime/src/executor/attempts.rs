@@ -17,8 +17,8 @@ use hopstep_protocol::{
 
 use super::admission::{Footprint, Need};
 use super::{
-    confined, deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors,
-    taken, trails, unread,
+    confined, deadlines, drain, joins, large_results, lingering, paused_memory, running, slots, start_ups,
+    survivors, taken, trails, unread,
 };
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
@@ -462,7 +462,14 @@ pub fn send_verdict(
     by: Ticket,
     verdict: Verdict,
 ) {
-    let verdict = if objects::leads_to_lost_ref(rt, refs_in(&verdict)) { Verdict::LostRef } else { verdict };
+    let is_spoilt = refs_in(&verdict).next().is_some()
+        && match rt.executor.attempts.get(&by).map(|attempt| &attempt.spec.call) {
+            Some(call) => objects::is_worth_another_attempt(rt, call, refs_in(&verdict), |_, it| {
+                objects::is_lost_here(rt, it)
+            }),
+            None => objects::leads_to_lost_ref(rt, refs_in(&verdict)),
+        };
+    let verdict = if is_spoilt { Verdict::LostRef } else { verdict };
     let (verdict, transfer) = match objects::transfer_refs(rt, owner, Some(by), None, outcomes_of(&verdict)) {
         Ok(transfer) => (verdict, transfer),
         Err(why) => (Verdict::Failed(Failure::Refused, why), Transfer::default()),
@@ -497,7 +504,7 @@ pub fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
     for (ticket, task) in orphans {
         if rt.executor.is_working(ticket)
             && !survivors::survives(rt, ticket)
-            && !crate::actors::awaits_heir(rt, ticket)
+            && !crate::actors::outlives_loss(rt, ticket)
         {
             abort_attempt(rt, owner, task, Abort::Abandoned);
         }
@@ -561,14 +568,14 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
 }
 
 pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    running::leave_worker(rt, ticket);
+    let worker = running::leave_worker(rt, ticket);
     rt.executor.admission.release_memory(ticket);
     let Some(attempt) = rt.executor.attempts.remove(&ticket) else { return };
     if matches!(attempt.state, AttemptState::Preparing(_)) {
         attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
     }
     if attempt.spec.call.options.process.is_some() {
-        crate::resources::release(rt, ticket);
+        lingering::release_resources(rt, ticket, &attempt.spec, worker);
     }
     joins::release_awaited(rt, attempt.joins);
     objects::release_all(rt, attempt.borrowed);

@@ -13,6 +13,7 @@ mod invariants;
 mod joins;
 mod large_arguments;
 mod large_results;
+mod lingering;
 mod memory;
 mod paused_memory;
 mod relief;
@@ -83,6 +84,7 @@ pub struct Executor<A: Records> {
     blocking_history: blocking_history::BlockingHistories,
     admission: admission::Admission,
     relief: relief::Relief,
+    lingering: lingering::Lingering,
     intake: intake::Intake,
     rushes: rushes::Rushes,
     fence: fence::Fence,

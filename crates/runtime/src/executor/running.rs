@@ -14,6 +14,9 @@ use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
 use crate::{Host, Runtime, agent, requests, saved, workers};
 
+/// As long as any other process has for its exit handlers.
+const ACTORS_EXIT_TIME: std::time::Duration = std::time::Duration::from_secs(60);
+
 /// A task that a neighbour may have crashed shares only if memory is short, or its own job helps to make processes
 /// scarce. One that may run only once would fail with a neighbour, so its job must have a large part in that.
 pub(super) fn is_shared<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> bool {
@@ -93,9 +96,10 @@ pub fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let Some(id) = attempt.worker() else { return };
+/// Gives the worker, if it had one.
+pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<WorkerId> {
+    let attempt = rt.executor.attempts.get_mut(&ticket)?;
+    let id = attempt.worker()?;
     let leaving = Leaving {
         offer: if let AttemptState::Offered { cell, .. } = attempt.state {
             Some((ticket, cell))
@@ -117,6 +121,7 @@ pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if rt.workers.note_left(id, leaving, &mut rt.lanes).alive == 0 {
         workers::note_empty(rt, id);
     }
+    Some(id)
 }
 
 pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
@@ -148,7 +153,9 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.host.tell(id, ToWorker::Nudge);
     slots::take_offers_back(rt, id, MAX_OFFERS);
     rt.timers.cancel(Alarm::Stuck(id));
-    rt.timers.set(Alarm::Stuck(id), rt.now + CLEAN_UP_TIME);
+    // An interrupt is how every actor ends.
+    let time = if rt.workers[&id].profile.is_for_actor { ACTORS_EXIT_TIME } else { CLEAN_UP_TIME };
+    rt.timers.set(Alarm::Stuck(id), rt.now + time);
 }
 
 pub fn attempts_on(rt: &Runtime<impl Host>, id: WorkerId) -> Vec<Ticket> {
@@ -206,4 +213,6 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
         attempts::remove_attempt(rt, ticket);
     }
     workers::remove_worker(rt, id);
+    super::lingering::note_exited(rt, id);
+    crate::actors::note_exited(rt, id);
 }

@@ -117,7 +117,7 @@ pub fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
             agent::awaits_resume(rt, ticket, false);
         }
         AttemptState::Offered { worker, cell } if rt.host.take_back(worker, cell) => {
-            running::leave_worker(rt, ticket)
+            running::leave_worker(rt, ticket);
         }
         AttemptState::Offered { .. } => {
             running::note_started(rt, ticket);

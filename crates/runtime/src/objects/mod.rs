@@ -40,8 +40,8 @@ pub use self::titles::{
     unless_only_lent,
 };
 pub use self::transfer::{
-    MAX_CARGO_BYTES, accept_transfer, decline_transfer, fit_in_transfer, leads_to_lost_ref, tasks_behind,
-    too_large, transfer_refs,
+    MAX_CARGO_BYTES, accept_transfer, decline_transfer, fit_in_transfer, is_lost_here,
+    is_worth_another_attempt, leads_to_lost_ref, tasks_behind, too_large, transfer_refs,
 };
 pub use self::unread::{expect_reader_of_task, note_read, report_what_is_left, tell_client};
 pub use self::values::{
@@ -89,6 +89,10 @@ impl<A: Records> Objects<A> {
         self.table.get(&id)?.other_owner
     }
 
+    pub fn is_stored(&self, id: ObjectId) -> bool {
+        self.table.get(&id).is_some_and(|object| object.is_stored)
+    }
+
     /// While this stays the same, no further object is lost.
     pub fn losses(&self) -> u64 {
         self.losses
@@ -122,8 +126,9 @@ impl<A: Records> Objects<A> {
     }
 
     /// Whether a borrower would lose a value with this peer. A client fetches each as soon as it exists.
-    pub fn is_relied_on(&self, outlives_it: impl Fn(ObjectId) -> bool) -> bool {
-        let is_needed = |peer: &PeerId, id| (!peer.is_guest() || self.is_pending(id)) && !outlives_it(id);
+    pub fn is_relied_on(&self, outlives_it: impl Fn(PeerId, ObjectId) -> bool) -> bool {
+        let is_needed =
+            |peer: &PeerId, id| (!peer.is_guest() || self.is_pending(id)) && !outlives_it(*peer, id);
         self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| is_needed(peer, id)))
     }
 

@@ -101,7 +101,13 @@ pub(super) fn heir_of(rt: &Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
     later_owners.find(|owner| rt.peers.live.contains_key(owner) && !has_let_go(rt, id, *owner))
 }
 
-/// The same for a ref that its maker returns. One inside `outer` follows that, round an owner that `next` has given up.
+/// Whether a client that still holds the ref would run the call again.
+pub(super) fn has_gone_to_a_client(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    let mut later_owners = rt.objects.table[&id].receipts.iter().flat_map(|it| &it.awaited);
+    later_owners.any(|owner| owner.is_guest() && !has_let_go(rt, id, *owner))
+}
+
+/// As `has_other_line`, for a ref that its maker returns. One inside `outer` follows that, round an owner that `next` has given up.
 pub(super) fn would_fork(
     rt: &Runtime<impl Host>,
     id: ObjectId,

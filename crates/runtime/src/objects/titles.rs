@@ -5,10 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Message, TitleMessage, Transfer, Verdict};
+use hopstep_protocol::peer::{Message, Provenance, TitleMessage, Transfer, Verdict};
 use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket};
 
-use super::{is_lost, receipts, transfer, values};
+use super::{Object, is_lost, receipts, transfer, values};
 use crate::executor::refs_in;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
@@ -98,6 +98,10 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
     if object.is_some_and(|it| it.outcome.is_some()) {
         return None;
     }
+    // Another client's ref has no line of owners to join.
+    if object.is_some_and(|it| it.owner.is_guest()) {
+        return Some(TitleMessage::Refuse);
+    }
     let Some(object) = object.filter(|it| it.owner == rt.me) else { return Some(TitleMessage::Unknown) };
     // A saved job's own result is the store's. An actor and its calls have one owner.
     let can_pass = |spec: &Spec| spec.depth > 0 && spec.call.options.actor().is_none();
@@ -117,7 +121,11 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
         }
         return Some(TitleMessage::Grant { transfer: transfer.into(), may_run });
     }
-    Some(receipts::heir_of(rt, id).map_or(TitleMessage::Broken, TitleMessage::AskNext))
+    Some(match receipts::heir_of(rt, id) {
+        Some(heir) => TitleMessage::AskNext(heir),
+        None if receipts::has_gone_to_a_client(rt, id) => TitleMessage::Refuse,
+        None => TitleMessage::Broken,
+    })
 }
 
 fn ask_later(rt: &mut Runtime<impl Host>, id: ObjectId) {
@@ -177,8 +185,14 @@ pub fn release_secured_results(rt: &mut Runtime<impl Host>) {
             continue;
         }
         let Held { from, task, attempt, verdict } = held;
-        let is_doomed = transfer::leads_to_lost_ref(rt, refs_in(&verdict))
-            || transfer::leads_to(rt, refs_in(&verdict), |id, _| rt.objects.titles.broken.contains(&id));
+        // The executor has judged one that it lent as lost.
+        let is_broken = |id, it: &Object<_>| {
+            it.provenance != Provenance::Lost
+                && (transfer::is_lost_here(rt, it) || rt.objects.titles.broken.contains(&id))
+        };
+        let is_doomed = rt.owner.get(&task).is_some_and(|owned| {
+            transfer::is_worth_another_attempt(rt, &owned.spec.call, refs_in(&verdict), is_broken)
+        });
         values::release_all(rt, refs_in(&verdict));
         let verdict = if is_doomed && owner::may_mend_refs(rt, task) { Verdict::LostRef } else { verdict };
         owner::take_verdict(rt, from, task, attempt, verdict, Transfer::default());

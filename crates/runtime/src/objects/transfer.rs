@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
-use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
 use super::{Object, is_lost, loans, receipts, titles, values};
@@ -133,7 +133,7 @@ fn works_for(rt: &Runtime<impl Host>, ticket: Ticket, job: Option<JobId>) -> boo
     rt.executor.is_working(ticket) && Some(rt.executor[&ticket].spec.job) == job
 }
 
-fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
+pub fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
     let is_coming = || object.task.is_some_and(|task| rt.owner.contains_key(&task));
     object.outcome.as_ref().map_or_else(|| object.is_ownerless && !is_coming(), is_lost)
 }
@@ -141,6 +141,24 @@ fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
 /// Whether these refs, or any that they need, have lost their owner and have no value here.
 pub fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = ObjectId>) -> bool {
     leads_to(rt, refs, |_, object| is_lost_here(rt, object))
+}
+
+/// Whether a task's result leads to a lost ref that another attempt might replace. Nothing else discards a result.
+///
+/// Any other lost ref raises where it is read.
+pub fn is_worth_another_attempt<H: Host>(
+    rt: &Runtime<H>,
+    call: &Call,
+    refs: impl Iterator<Item = ObjectId>,
+    is_broken: impl Fn(ObjectId, &Object<H::Agent>) -> bool,
+) -> bool {
+    // It has come through an actor, which would give a second attempt something else.
+    let is_strangers =
+        |id: ObjectId| PeerId(id.0.origin).is_guest() && id.0.origin != call.options.tenant.client;
+    call.options.actor().is_none()
+        && leads_to(rt, refs, |id, object| {
+            is_broken(id, object) && !is_strangers(id) && !crate::actors::was_held_as_handle(rt, id)
+        })
 }
 
 /// The owned tasks that these refs, or any that they need, are to come from.

@@ -655,6 +655,9 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
             await_arguments(rt, task);
             continue;
         }
+        if crate::actors::claims_again(rt, task, peer) {
+            continue;
+        }
         let why = if rt.peers.outage(rt.now).is_some() && !rt.peers.is_gone(peer) {
             format!("task {task} was lost while its client was suspended, or reached no node")
         } else {

@@ -26,6 +26,8 @@ pub struct Gathering {
     awaited: FxHashSet<ObjectId>,
     seen: FxHashSet<ObjectId>,
     gathered: Vec<(ObjectId, Outcome)>,
+    /// One that leads to its actor only by way of its lenders.
+    has_lent_handle: bool,
     has_echo: bool,
     is_echo_cut_short: bool,
 }
@@ -67,6 +69,7 @@ pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>,
         awaited: FxHashSet::default(),
         seen: FxHashSet::default(),
         gathered: Vec::new(),
+        has_lent_handle: false,
         has_echo: false,
         is_echo_cut_short: false,
     };
@@ -79,8 +82,11 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
     unvisited.iter().for_each(|id| _ = gathering.awaited.remove(id));
     let mut pending = Vec::new();
     while let Some(id) = unvisited.pop() {
-        if gathering.seen.contains(&id) || gathering.awaited.contains(&id) || crate::actors::is_handle(rt, id)
-        {
+        if gathering.seen.contains(&id) || gathering.awaited.contains(&id) {
+            continue;
+        }
+        if crate::actors::is_handle(rt, id) {
+            gathering.has_lent_handle |= !crate::actors::can_be_sought(rt, id.0);
             continue;
         }
         if rt.objects.is_pending(id) {
@@ -119,6 +125,9 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
     match gathering.purpose {
         Purpose::Submit { mut job, by, worker, request } => {
             executor::end_wait(rt, by);
+            if gathering.has_lent_handle {
+                return requests::answer(rt, worker, request, Reply::HasHandle);
+            }
             // A task that submits a lost ref is retried, as in a `get`. Saving the job would bind its key to the
             // error.
             if by != Ticket::CLIENT && has_lost_ref {

@@ -1,0 +1,36 @@
+//! An instance is over only once its process has exited, as its exit handlers may save what the next one loads.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::actors::ActorMessage;
+use hopstep_protocol::{PeerId, TaskId, Ticket, WorkerId};
+
+use super::send;
+use crate::{Host, Runtime};
+
+/// The processes of instances that have their verdicts, each with the owners that wait for its exit.
+pub(super) type Exits = BTreeMap<WorkerId, (TaskId, Vec<PeerId>)>;
+
+pub(super) fn note_concluded(rt: &mut Runtime<impl Host>, instance: Ticket) {
+    let attempt = &rt.executor[&instance];
+    rt.actors.exits.extend(attempt.worker().map(|worker| (worker, (attempt.spec.call.task, Vec::new()))));
+}
+
+/// Sends `Stopped` once the actor has no process here that is exiting.
+pub(super) fn tell_once_over(rt: &mut Runtime<impl Host>, owner: PeerId, actor: TaskId) {
+    match rt.actors.exits.values_mut().find(|(its, _)| *its == actor) {
+        Some((_, owners)) => owners.push(owner),
+        None => send(rt, owner, ActorMessage::Stopped(actor)),
+    }
+}
+
+pub fn note_exited(rt: &mut Runtime<impl Host>, worker: WorkerId) {
+    if let Some((actor, owners)) = rt.actors.exits.remove(&worker) {
+        owners.into_iter().for_each(|owner| tell_once_over(rt, owner, actor));
+    }
+}
+
+/// It asks again, and counts the answers.
+pub(super) fn lose_owner(rt: &mut Runtime<impl Host>, lost: PeerId) {
+    rt.actors.exits.values_mut().for_each(|(_, owners)| owners.retain(|owner| *owner != lost));
+}

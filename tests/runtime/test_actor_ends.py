@@ -1,0 +1,126 @@
+"""An actor has a fresh process, and is over only when that has exited."""
+
+import atexit
+import fcntl
+import os
+import sys
+import time
+
+import pytest
+from actor_classes import Ledger, await_file
+
+import hopstep
+from hopstep import get
+from hopstep.exceptions import ActorDiedError, ActorUnavailableError
+from support import PATIENCE, eventually, run_hopstep
+
+# An interrupted task has 5 s.
+LONGER_THAN_A_TASKS_CLEAN_UP = 5.5
+
+
+@hopstep.remote
+class Till:
+    """It saves its total as it exits, and loads that as it starts."""
+
+    def __init__(self, path, seconds=0.3):
+        self.total = int(path.read_text()) if path.exists() else 0
+        atexit.register(lambda: (time.sleep(seconds), path.write_text(str(self.total))))
+
+    def add(self, amount):
+        self.total += amount
+        return self.total
+
+    def apply(self, function, *args):
+        return function(*args)
+
+
+class AsyncTill(Till.__ray_actor_class__):
+    async def rest(self):
+        pass
+
+
+def test_exit_handlers_have_their_time_however_it_ends(cluster, tmp_path):
+    paths = [tmp_path / it for it in ("dropped", "exit_actor", "maker")]
+    dropped, exiting = (Till.remote(it, LONGER_THAN_A_TASKS_CLEAN_UP) for it in paths[:2])
+    maker = Ledger.remote()
+    made = get(maker.apply.remote(lambda: Till.remote(paths[2])))
+    assert get([it.add.remote(7) for it in (dropped, exiting, made)]) == [7, 7, 7]
+    del dropped
+    hopstep.kill(maker)
+    with pytest.raises(ActorDiedError):
+        get(exiting.apply.remote(hopstep.actor.exit_actor))
+    eventually(lambda: all(it.exists() and it.read_text() == "7" for it in paths), PATIENCE)
+
+
+@pytest.mark.parametrize("kind", ["plain", "threads", "async"])
+def test_sys_exit_counts_as_a_crash_and_loses_nothing(cluster, tmp_path, kind):
+    remote_class = hopstep.remote(AsyncTill) if kind == "async" else Till
+    options = remote_class.options(max_restarts=1, max_concurrency=1 + (kind == "threads"))
+    till = options.remote(tmp_path / "total")
+    assert get(till.add.remote(5)) == 5
+    with pytest.raises(ActorUnavailableError, match=r"SystemExit\(3\)"):
+        get(till.apply.remote(sys.exit, 3))
+    assert get(till.add.remote(1), timeout=PATIENCE) == 6
+
+
+def test_a_drained_actors_successor_finds_what_it_saved(make_cluster, tmp_path):
+    cluster = make_cluster(node="n0")
+    till = Till.options(max_restarts=1, node="n2").remote(tmp_path / "total", 1)
+    assert get(till.add.remote(5)) == 5
+    run_hopstep("drain", "n2", cluster=cluster)
+    assert get(till.add.remote(1), timeout=PATIENCE) == 6
+
+
+def test_no_task_has_run_in_its_process(make_cluster):
+    make_cluster(1, 1)
+    for _ in range(3):
+        used = get(hopstep.remote(os.getpid).remote())
+        assert get(Ledger.remote().where.remote())[1] != used
+
+
+def open_device(path):
+    """Only the process's end frees the lock."""
+    fcntl.flock(os.open(path, os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    atexit.register(time.sleep, 0.3)
+
+
+def test_a_gpu_is_given_on_only_once_its_process_has_exited(tmp_path):
+    with hopstep.init(num_gpus=1):
+        for _ in range(2):
+            get(hopstep.remote(num_gpus=1)(open_device).remote(tmp_path / "gpu"))
+            get(Ledger.options(num_gpus=1).remote().apply.remote(open_device, tmp_path / "gpu"))
+
+
+def fork(path, end):
+    if (child := os.fork()) == 0:
+        file = path.open("w")
+        file.write("row")
+        return end()
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [(sys.exit, 0), (lambda: sys.exit(3), 3), (lambda: 1 / 0, 1), (lambda: "an answer", 70)],
+)
+def test_a_forked_child_ends_by_itself_and_answers_nothing(cluster, tmp_path, end, status):
+    ledger = Ledger.remote()
+    calls = hopstep.remote(fork).remote, lambda *args: ledger.apply.remote(fork, *args)
+    assert get([it(tmp_path / str(n), end) for n, it in enumerate(calls)]) == [(status, "row")] * 2
+    assert get(ledger.read.remote(), timeout=PATIENCE) == []
+
+
+def test_a_cancelled_task_can_call_an_actor_as_it_cleans_up(cluster, tmp_path):
+    @hopstep.remote
+    def work(seats):
+        try:
+            get(seats.add.remote("taken"))
+            await_file(tmp_path / "never")
+        finally:
+            seats.add.remote("given back")
+
+    seats = Ledger.remote()
+    ref = work.remote(seats)
+    eventually(lambda: get(seats.read.remote()))
+    hopstep.cancel(ref)
+    eventually(lambda: get(seats.read.remote()) == ["taken", "given back"])
