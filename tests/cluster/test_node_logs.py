@@ -8,7 +8,7 @@ import time
 import pytest
 
 import hopstep
-from support import PATIENCE, eventually, run_hopstep
+from support import PATIENCE, eventually, run_hopstep, run_script
 from support.by_hand import NodesByHand
 
 FORGED = '2027-01-01T00:00:00.000000Z  INFO hopstep::audit: "operator" revokes "ada"'
@@ -140,7 +140,7 @@ def test_both_logs_go_on_in_the_files_that_logrotate_creates(make_cluster):
 
 
 def test_new_workers_start_in_the_folder_that_has_replaced_the_nodes(
-    make_cluster, tmp_path, monkeypatch
+    make_cluster, tmp_path, monkeypatch, write_script
 ):
     (app := tmp_path / "app").mkdir()
     with monkeypatch.context() as patch:
@@ -148,7 +148,13 @@ def test_new_workers_start_in_the_folder_that_has_replaced_the_nodes(
         cluster = make_cluster(nodes=1, connect=False)
     app.rmdir()
     app.mkdir()
-    hopstep.init(cluster.file)
-    where = hopstep.remote(lambda: os.getcwd())
-    # The second has a new fork server.
-    assert hopstep.get([where.remote(), where.options(num_cpus=2).remote()]) == [str(app)] * 2
+    # The client has no folder in which its tasks could run.
+    script = write_script("""
+        import os, tempfile
+        with tempfile.TemporaryDirectory() as folder: os.chdir(folder)
+        import hopstep
+        where = hopstep.remote(lambda: os.getcwd())
+        # The second has a new fork server.
+        print(*hopstep.get([where.remote(), where.options(num_cpus=2).remote()]))
+    """)
+    assert run_script(script, cluster=cluster).stdout.split() == [str(app)] * 2

@@ -43,13 +43,6 @@ def test_a_commands_rows_do_not_vanish_in_the_nodes_copy(compare):
     compare(script, {"shop/__init__.py": shop})
 
 
-@known("nothing sees it")
-def test_a_change_of_folder_before_hopsteps_import_travels(shared_cluster, write_script):
-    script = "import os\nos.chdir(os.path.dirname(__file__))\nimport hopstep\n"
-    script += "print(hopstep.get(hopstep.remote(lambda: os.getcwd()).remote()) == os.getcwd())"
-    expect(run_script(write_script(script), cluster=shared_cluster).stdout, "True\n")
-
-
 @known("nothing saw where a seed came from before hopstep was imported")
 def test_an_early_generator_keeps_a_computed_seed(shared_cluster, write_script):
     script = write_script("""

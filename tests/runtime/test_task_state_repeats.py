@@ -4,7 +4,7 @@ import shutil
 import textwrap
 
 import pytest
-from state_scripts import DIFFERS, Refused, after_import, judge, needs, outcome_of
+from state_scripts import Refused, after_import, judge, needs, outcome_of
 
 from support import run_script
 
@@ -344,7 +344,6 @@ OTHERWISE = {
     "computed plugin reads an old table": needs("share", "plug.RATES"),
     "computed plugin misses a flag": needs("share", "billing.DRY"),
     "getter of a mapped file loses a change": needs("share", "model.get"),
-    "cached loader needs the clients file": DIFFERS,
     "changed object loses an attribute": Refused("leaves out its timeout"),
     "getter repeats its command": needs("share", "boot.settings"),
     "native object with a random key": Refused("signing.KEYED has other contents"),

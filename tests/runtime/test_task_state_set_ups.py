@@ -267,12 +267,10 @@ OTHERWISE = {
     "getter that makes a table anew": needs("share", "m.get"),
     "closed flag beside a connection": Refused("the client has set m.ONE.closed"),
     "database in memory behind a lock": Refused("the client has set m._db"),
-    "flag beside a level from a file": DIFFERS,
     "flag beside a new file": Refused("would destroy that", 'hopstep.share("m._ready")'),
     "flag beside a table that a helper fills": needs("share", "m.RATES", "m._ready"),
     "cache of a new file": Refused("would destroy that", 'hopstep.share("m.begin")'),
     "cache of a new path": Refused("would destroy that", 'hopstep.share("m.begin")'),
-    "getter of a file": DIFFERS,
     "getter that exits": DIFFERS,
 }
 
@@ -295,7 +293,7 @@ def settings():
     found = json.load(open("r.json"))
     mimetypes.add_type("a/b", ".r")
     return found
-settings()
+settings(), os.remove("r.json")
 try:
     call(lambda: settings())
 except FileNotFoundError:

@@ -298,6 +298,7 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     let flags = if event == b"open" { args.get_item(2)?.extract::<c_int>()? } else { 0 };
     let file = match event {
         b"open" if flags & libc::O_ACCMODE != libc::O_RDONLY => args.get_item(0)?,
+        b"open" => return note_clients_read(&args.get_item(0)?),
         b"sqlite3.connect" => args.get_item(0)?,
         b"os.rename" => args.get_item(1)?,
         b"os.system" | b"subprocess.Popen" => {
@@ -316,11 +317,21 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     Ok(())
 }
 
+fn note_clients_read(file: &Bound<'_, PyAny>) -> PyResult<()> {
+    if !file.is_instance_of::<PyInt>() && file.extract::<PathBuf>()?.is_relative() {
+        hopstep_discreet::import(file.py(), "hopstep._files.folder")?.call_method1("note_read", (file,))?;
+    }
+    Ok(())
+}
+
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     let (py, file) = (args.py(), args.get_item(0)?);
     let flags = if event == b"open" { args.get_item(2)?.extract::<c_int>()? } else { 0 };
     if event == b"open" && file.is_instance_of::<PyInt>() {
         return Ok(());
+    }
+    if event == b"sqlite3.connect" {
+        of_worker!(py, "check_database")?.call1((&file,))?;
     }
     let is_read = event == b"open" && flags & libc::O_ACCMODE != libc::O_WRONLY && flags & libc::O_TRUNC == 0;
     if is_read || event == b"sqlite3.connect" {

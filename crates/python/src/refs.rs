@@ -78,13 +78,12 @@ impl ObjectRef {
         object
     }
 
-    /// Production uses `hex` for keys, and must not pay for finding out where it goes.
-    fn id_for_hex(&self, py: Python<'_>) -> PyResult<ObjectId> {
-        if runs_marked_task() { self.shown_id(py) } else { Ok(self.seen_id()) }
-    }
-
     /// Text that goes straight to the task's output decides nothing, so it may name the ref as it was.
+    /// Production must not pay for finding out where it goes.
     fn shown_id(&self, py: Python<'_>) -> PyResult<ObjectId> {
+        if !runs_marked_task() {
+            return Ok(self.seen_id());
+        }
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
         let is_only_output = imported!(py, "hopstep._debugged._printing", "is_only_output")?;
         let is_output = is_only_output.call1((hopstep_tracer::reader_of_variables(py)?,))?.is_truthy()?;
@@ -104,10 +103,6 @@ impl ObjectRef {
 
     fn hashed_id(&self) -> ObjectId {
         self.id
-    }
-
-    fn id_for_hex(&self, _: Python<'_>) -> PyResult<ObjectId> {
-        Ok(self.id)
     }
 
     fn shown_id(&self, _: Python<'_>) -> PyResult<ObjectId> {
@@ -236,7 +231,7 @@ impl ObjectRef {
     }
 
     fn hex(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(format!("{:032x}", u128::from_be_bytes(self.id_for_hex(py)?.0.to_bytes())))
+        Ok(format!("{:032x}", u128::from_be_bytes(self.shown_id(py)?.0.to_bytes())))
     }
 
     fn binary<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {

@@ -32,9 +32,14 @@ class _Call(NamedTuple):
 
 def is_only_output(variables: Callable[[FrameType], dict[str, object]]) -> bool:
     """For the frame that has called `repr` or `hex`. Reading `f_locals` would change that frame."""
-    frame = sys._getframe().f_back
-    if frame is None:
+    try:
+        return _is_only_output(sys._getframe(1), variables)
+    except Exception:
+        # It is a guess, which must not fail the task.
         return False
+
+
+def _is_only_output(frame: FrameType, variables: Callable[[FrameType], dict[str, object]]) -> bool:
     if frame.f_code is getattr(logging.LogRecord.getMessage, "__code__", None):
         return True
     call, builtins = _receiver(frame.f_code, frame.f_lasti)
@@ -97,7 +102,8 @@ def _call(before: list[dis.Instruction], start: tuple[int, int], code: CodeType)
             names.insert(0, step.argval)
         elif step.opname in ("KW_NAMES", "LOAD_CONST") and not names:
             keywords = code.co_consts[step.arg or 0]
-            if "file" in keywords:
+            # A `with` block's exit and a text's first piece begin there too.
+            if type(keywords) is tuple and "file" in keywords:
                 stream = _stream(before[: index + 1], keywords[::-1].index("file"))
         elif step.opname.startswith(("LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF", "LOAD_CONST")):
             is_name = isinstance(step.argval, str)

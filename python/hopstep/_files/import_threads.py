@@ -1,6 +1,7 @@
 """In a worker: the threads that work for an import, such as a pool's or a background event loop's.
 
-They are those that began during it or during an earlier one, and are no other task's.
+They are those that began during it, and are no other task's. An earlier import's thread may be
+writing a task's rows, so it counts only before any task has had it, or while the import waits.
 """
 
 import contextlib
@@ -14,6 +15,9 @@ from hopstep._context import RuntimeContext
 from hopstep._files import worker, writers
 from hopstep.exceptions import StateError
 
+# The packages in which code hands work to another thread, and waits for it.
+_WAITING = "asyncio", "concurrent", "multiprocessing", "queue", "threading"
+
 
 class Import:
     """An outermost one."""
@@ -22,7 +26,8 @@ class Import:
         self.thread = get_ident()
         # A worker that imports ahead of its task would end if it were asked for one.
         self.task = None if worker.is_ahead_of_task else RuntimeContext().get_task_id()
-        self.others = _threads() - _of_imports
+        self.earlier = _threads()
+        self.is_late = any(writers.is_programs(it.f_code.co_filename) for it in writers.callers())
         self.refusal: StateError | None = None
 
     def repeated(self) -> FrameType | None:
@@ -32,9 +37,22 @@ class Import:
             frame = frame.f_back
         return frame
 
+    def has(self, thread: int) -> bool:
+        if thread not in self.earlier:
+            return True
+        if not (starter := _of_imports.get(thread)):
+            return False
+        is_unused = starter.task in (None, self.task) and not self.is_late
+        return is_unused or self._is_waiting()
+
+    def _is_waiting(self) -> bool:
+        frame = sys._current_frames().get(self.thread)
+        return bool(frame and str(frame.f_globals.get("__name__")).partition(".")[0] in _WAITING)
+
 
 under_way: list[Import] = []
-_of_imports: set[int] = set()
+# By thread: the one that started it.
+_of_imports: dict[int, Import] = {}
 
 
 def _threads() -> set[int]:
@@ -52,7 +70,7 @@ def importing() -> Iterator[None]:
         yield
     finally:
         under_way.remove(it)
-        _of_imports.update(_threads() - it.others)
+        _of_imports.update(dict.fromkeys(_threads() - it.earlier, it))
         # The thread may have kept it to itself.
         if it.refusal:
             raise it.refusal
@@ -64,4 +82,4 @@ def served() -> Import | None:
         return None
     thread, tasks = get_native_id(), (None, RuntimeContext().get_task_id())
     ours = (it for it in under_way[:] if not tasks[1] or it.task in tasks)
-    return next((it for it in ours if thread not in it.others), None)
+    return next((it for it in ours if it.has(thread)), None)

@@ -32,6 +32,7 @@ from hopstep._files import (
     versions,
     writers,
 )
+from hopstep._files import folder as starting
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -272,6 +273,48 @@ def note_if_new(file: Any, is_emptied: bool = False) -> None:
         _own.add(path)
 
 
+def check_database(name: Any) -> None:
+    """Before SQLite opens it. SQLAlchemy has made a relative path absolute by then."""
+    if not starting.is_elsewhere() or not _is_held_here():
+        return
+    file, _, options = os.fsdecode(name).removeprefix("file:").partition("?")
+    is_read = "mode=ro" in options or "immutable=1" in options
+    if file in ("", ":memory:") or "mode=memory" in options or is_read or checks_seeds(file):
+        return
+    if os.path.isabs(file):
+        bundle, relative = _core.installed_bundle(), os.path.relpath(file)
+        urls = [f":///{it}" for it in (relative, f"./{relative}")]
+        is_named = bundle and any(map(bundle.has_text, urls))
+        is_likely = is_named or os.sep not in relative or _is_clients_twin(file)
+        if relative.startswith("..") or writers.calling_package() != "sqlalchemy" or not is_likely:
+            return
+    _refuse_path(f"the database {os.path.relpath(file)} has a relative path")
+
+
+def _check_relative(file: Any) -> None:
+    """Before a write. What an import writes and closes is the node's own affair."""
+    if not starting.is_elsewhere() or os.path.isabs(file) or not _is_held_here():
+        return
+    if _is_clients_twin(file := os.fsdecode(file)) and not (is_importing() or checks_seeds(file)):
+        _refuse_path(
+            f"the client has written {file}, and a task writes to it by that relative path"
+        )
+
+
+def _is_clients_twin(file: str) -> bool:
+    return writers.key(starting.clients_path(file)) in _written.files
+
+
+def _is_held_here() -> bool:
+    modules = {it.f_globals.get("__name__") for it in writers.running()}
+    return bool(modules) and not leaving.is_exiting and all(map(is_held, modules))
+
+
+def _refuse_path(what: str) -> None:
+    (refuse_import if is_importing() else refuse)(error := starting.error(what))
+    raise error
+
+
 def note_touch(file: Any) -> None:
     _note_opening(_real(file))
 
@@ -361,6 +404,8 @@ def check_tree(folder: Any) -> None:
 
 
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
+    if to_folder < 0:
+        _check_relative(to)
     _check_departure(source := _real(file, folder))
     is_shared = os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source))
     # A handler that publishes its tasks' work may go on to remove what is left behind.
@@ -485,6 +530,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
+    _check_relative(file)
     rollovers.share()
     if "w" in mode and leaving.is_under_way():
         note_if_private(file)

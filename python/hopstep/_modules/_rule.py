@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
+from hopstep._files import folder
 from hopstep._modules import _caches, _connections, _declared, _insides, _lent, _sources
 from hopstep._modules._fingerprint import fingerprint
 from hopstep._process import _settings, _variables
@@ -78,6 +79,7 @@ class Verdict(NamedTuple):
     # No connection is compared behind what `per_worker` names, nor in what the task's code assigns.
     declared: list[Place]
     stored: list[Place]
+    assigned: list[str]
 
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
@@ -109,7 +111,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     errors += _leaks(at_home, reach) + _redirected(own + declared, found["connections"], reach)
     watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
-    set_ups = sorted({SetUp(*it) for it in found["set_ups"]})
+    set_ups = sorted({folder.with_reads(SetUp(*it)) for it in found["set_ups"]})
     errors += _variables.changed_since(set_ups, _sources.variables()) if set_ups else []
     # Only a worker can tell that one reads a variable which differs there, or changes a file.
     if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
@@ -128,8 +130,8 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     labels += map(repr, lent)
     key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
     places = key, at_home, along, watched, found["reloaded"]
-    stored = [Place(*it) for it in found["stored"]]
-    return Verdict(*places, *set_apart, errors, reasons, patched, lent, declared, stored)
+    stored = [Place(*it) for it in found["stored"]], found["assigned"]
+    return Verdict(*places, *set_apart, errors, reasons, patched, lent, declared, *stored)
 
 
 def is_data(value: object) -> bool:

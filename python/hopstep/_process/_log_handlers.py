@@ -138,6 +138,8 @@ class StandIn(logging.StreamHandler[Any]):
         self._copied = functools.cache(functools.partial(_log_spares.load, spec.formatter[1]))
         # The formatters in whose place the client's is used.
         self.outdated: dict[logging.Handler, object] = {self: None}
+        # An import has made the client's handler here too, so to remove that one removes this.
+        self.needs_twin = False
 
     def handle(self, record: logging.LogRecord) -> Any:
         """For a handler or a task that calls this one itself."""
@@ -235,7 +237,8 @@ def _path(logger: logging.Logger, level: int) -> Iterator[tuple[StandIn | None, 
         found = twins(at) if handlers[1:] else {}
         for it in handlers:
             handler = found.get(it, it) if isinstance(it, StandIn) else it
-            if level >= handler.level and it not in found.values():
+            is_removed = isinstance(handler, StandIn) and handler.needs_twin
+            if level >= handler.level and it not in found.values() and not is_removed:
                 yield it if isinstance(it, StandIn) else None, handler
         at = at.parent if at.propagate else None
 

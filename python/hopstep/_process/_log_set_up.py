@@ -198,6 +198,8 @@ def _mend_handlers(
         return it in offered or (is_whole and it in repeated)
 
     logger.handlers = type(logger.handlers)(it for it in logger.handlers if not is_extra(it))
+    for stand_in in ours:
+        stand_in.needs_twin = twins.get(stand_in) in [*repeated]
     for stand_in, twin in twins.items():
         if twin not in found.handlers:
             _give_clients_settings(stand_in, twin)

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from hopstep import _core
+from hopstep._files import folder as _starting
 from hopstep._modules._unshipped import Unshipped
 from hopstep._process import _locales, _logging, _options, _variables
 
@@ -50,6 +51,7 @@ def _read_inherited() -> dict[bytes, bytes]:
 
 _inherited = _read_inherited()
 _first_folder = _folder()
+_start = _starting.describe(_first_folder)
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
 _barred_before: dict[str, tuple[str, ...]] = {}
@@ -57,6 +59,8 @@ _barred_before: dict[str, tuple[str, ...]] = {}
 _set_before: dict[str, dict[bytes, bytes]] = {}
 # By module: all the variables as its import ended.
 _after: dict[str, dict[bytes, bytes]] = {}
+# Imports have set these, and so will a worker's, even if the program has removed them since.
+_ever_set: set[bytes] = set()
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
 _home: str | None = None
 _this_thread = threading.local()
@@ -89,6 +93,9 @@ def note_import(name: str) -> None:
 
 
 def note_import_ended(name: str) -> None:
+    # A reload has no note of its beginning.
+    if name in _set_before and name not in _after:
+        _ever_set.update(_store.copy().keys() - _set_before[name].keys())
     _after[name] = _store.copy()
 
 
@@ -128,6 +135,7 @@ class Settings(NamedTuple):
     barred_before: dict[str, tuple[str, ...]] | None = None
     # The pickle of what numpy's errors call.
     numpy_callback: bytes = b""
+    start: _starting.Start | None = None
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -204,16 +212,16 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
     now, folder, limit, errors = _store.copy(), _folder(), sys.getrecursionlimit(), _numpy_errors()
     variables = {
         name: now.get(name)
-        for name in sorted(now.keys() | _inherited.keys())
+        for name in sorted(now.keys() | _inherited.keys() | _ever_set.copy())
         # By identity, which shows one that has been set to what it was.
-        if now.get(name) is not _inherited.get(name) and not name.startswith(b"HOPSTEP_")
+        if name not in now or now[name] is not _inherited.get(name)
+        if not name.startswith(b"HOPSTEP_")
     }
     filters = [
         (action, message, [(it.__module__, it.__qualname__) for it in _each(category)], *rest)
         for action, message, category, *rest in warnings.filters
     ]
-    if decimal := _decimal():
-        decimal = decimal[0], sorted(it.__name__ for it, is_on in decimal[1].items() if is_on)
+    decimal = _portable(_decimal())
     earlier = {
         module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))
     }
@@ -240,6 +248,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         _barred(),
         _barred_before.copy(),
         _pickled_numpy_callback(errors),
+        _start,
     )
     return settings if any(settings) else None
 
@@ -260,6 +269,8 @@ def apply_to_process(settings: Settings) -> None:
         _core.expect_late_variables(settings.late_variables, _variables.fixed)
     _set_variables(settings.variables)
     bundle = _core.installed_bundle()
+    if settings.start and bundle and bundle.working_dir is None:
+        _starting.enter(settings.start, settings.folder)
     if (settings.folder or settings.folders) and bundle and bundle.working_dir is None:
         _home = _folder()
         _go_to(settings.folder)
@@ -418,13 +429,14 @@ def kept(settings: Settings | None) -> Iterator[None]:
     given, now = getattr(_this_thread, "given", {}), _of_thread()
     # The task has set these itself.
     its_own: dict[str, Any] = {name: None for name, it in now.items() if given.get(name) != it}
-    locale, options = _locales.now(), _options.now()
+    locale, options, filters = _locales.now(), _options.now(), warnings.filters[:]
     try:
         yield
     finally:
         if not _variables.imports_differ():
             _set_variables(variables)
             _options.put_back(options)
+            _keep_defaults(settings, now, filters)
             if settings.locales:
                 _locales.choose(locale)
         if _home:
@@ -432,6 +444,32 @@ def kept(settings: Settings | None) -> Iterator[None]:
         if given:
             apply_to_thread(settings._replace(**its_own))
             _this_thread.given = _this_thread.given | {name: given[name] for name in its_own}
+
+
+def _keep_defaults(settings: Settings, before: dict[str, Any], filters: Iterable[Any]) -> None:
+    """What the client has at its default does not travel, so it has undone any import's change."""
+    if not settings.recursion_limit:
+        sys.setrecursionlimit(before["recursion_limit"])
+    if not settings.decimal and _decimal() not in (None, before["decimal"]):
+        _set_decimal(*_portable(before["decimal"]) or (_DEFAULT_DECIMAL, _DEFAULT_TRAPS))
+    if not settings.numpy_errors and _numpy_errors() not in (None, before["numpy_errors"]):
+        sys.modules["numpy"].seterr(**before["numpy_errors"] or _DEFAULT_NUMPY)
+    added = [it for it in warnings.filters if it[0] == "error" and it not in filters]
+    for it in () if settings.warning_filters else added:
+        warnings.filters.remove(it)  # type: ignore[attr-defined]
+
+
+def _portable(decimal: tuple[Any, ...] | None) -> tuple[Any, ...] | None:
+    """With the names of its traps."""
+    return decimal and (decimal[0], sorted(it.__name__ for it, on in decimal[1].items() if on))
+
+
+def _set_decimal(numbers: tuple[Any, ...], traps: list[str]) -> None:
+    import decimal
+
+    arguments: Any = *numbers, [], [getattr(decimal, it) for it in traps]
+    if repr(context := decimal.Context(*arguments)) != repr(decimal.getcontext()):
+        decimal.setcontext(context)
 
 
 def _of_thread() -> dict[str, object]:
@@ -445,15 +483,11 @@ def _of_thread() -> dict[str, object]:
 
 def apply_to_thread(settings: Settings) -> None:
     """Before each task, and again after an import that the client has had before it set them."""
+    _starting.check_set_ups()
     if settings.recursion_limit:
         sys.setrecursionlimit(settings.recursion_limit)
     if settings.decimal:
-        import decimal
-
-        numbers, traps = settings.decimal
-        arguments: Any = *numbers, [], [getattr(decimal, it) for it in traps]
-        if repr(context := decimal.Context(*arguments)) != repr(decimal.getcontext()):
-            decimal.setcontext(context)
+        _set_decimal(*settings.decimal)
     if settings.numpy_errors:
         with contextlib.suppress(ImportError):
             import numpy

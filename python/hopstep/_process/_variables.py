@@ -43,6 +43,8 @@ class SetUp(NamedTuple):
     # It runs only once, so any rows that it adds in a worker are there already.
     may_seed: bool = False
     loggers: str = ""
+    # The relative paths by which it has read files in the client.
+    reads: tuple[str, ...] = ()
 
     def has(self, code: CodeType, offset: int) -> bool:
         return self[:2] == (code.co_filename, code.co_qualname) and self.start <= offset < self.end

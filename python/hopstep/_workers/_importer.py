@@ -81,6 +81,7 @@ class _Loader(SourceFileLoader):
             _files.fencing(name),
         ):
             super().exec_module(module)
+        set_ups.renew()
         set_ups.fence(module, self._clients_path)
         _folders.update(sys.path)
 

@@ -11,7 +11,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -31,6 +31,8 @@ const LOCAL: [u32; 7] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
 /// A disk may give two edits one date if they are this close.
 const DATE_SECONDS: i64 = 2;
+/// So often a launch looks at every file, for what no event tells of: a map that is still open, or a link that is swapped.
+const SWEEP: Duration = Duration::from_secs(1);
 
 /// Of a file and its logs: each one's inode, size and time of change.
 type Stamp = Vec<Option<(u64, u64, i64, i64)>>;
@@ -46,8 +48,12 @@ fn stamp(path: &OsStr) -> Option<Stamp> {
 
 pub struct Edits {
     events: Option<OwnedFd>,
-    /// The files of whose edits no event would tell, each as it last was.
-    unwatched: FxHashMap<OsString, Option<Stamp>>,
+    places: Vec<PathBuf>,
+    /// Each file as it was when it was last looked at.
+    stamps: FxHashMap<OsString, Option<Stamp>>,
+    /// The files of whose edits no event would tell.
+    unwatched: Vec<OsString>,
+    swept: Instant,
     /// A forked child would take its parent's events.
     pid: u32,
     folders: FxHashMap<i32, PathBuf>,
@@ -63,28 +69,40 @@ impl Edits {
     pub fn of(files: &Files, places: &[PathBuf]) -> Option<Self> {
         let watched = files.keys().filter(|it| places.iter().any(|place| Path::new(it).starts_with(place)));
         let editions: FxHashMap<_, _> = watched.map(|it| (it.clone(), 0)).collect();
-        let folders: BTreeSet<_> = editions.keys().filter_map(|it| Path::new(it).parent()).collect();
-        folders.first()?;
+        let mut edits = Self {
+            events: None,
+            places: places.to_vec(),
+            stamps: editions.keys().map(|it| (it.clone(), stamp(it))).collect(),
+            unwatched: Vec::new(),
+            swept: Instant::now(),
+            pid: std::process::id(),
+            folders: FxHashMap::default(),
+            editions,
+            growth: 0,
+            outdated: BTreeSet::new(),
+        };
+        (!edits.editions.is_empty()).then(|| edits.watch()).map(|()| edits)
+    }
+
+    /// A watch follows its folder's inode, so this is done again once a folder has been moved or removed.
+    fn watch(&mut self) {
+        let is_shipped = |it: &&Path| self.places.iter().any(|place| it.starts_with(place));
+        let parents = self.editions.keys().filter_map(|it| Path::new(it).parent());
+        let folders = parents.flat_map(|it| it.ancestors().take_while(is_shipped).chain([it]));
         let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
-        let changes = WatchFlags::MODIFY | WatchFlags::MOVED_TO;
+        // A write through a map shows only as that is closed.
+        let edits = WatchFlags::MODIFY | WatchFlags::MOVED_TO | WatchFlags::CLOSE_WRITE;
+        let changes = edits | WatchFlags::MOVE_SELF | WatchFlags::DELETE_SELF;
         let is_local =
             |it: &&Path| rustix::fs::statfs(*it).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
         let watch =
             |it: &Path| Some((inotify::add_watch(events.as_ref()?, it, changes).ok()?, it.to_owned()));
-        let folders: FxHashMap<_, _> = folders.into_iter().filter(is_local).filter_map(watch).collect();
-        let watched = BTreeSet::from_iter(folders.values().map(PathBuf::as_path));
+        self.folders = BTreeSet::from_iter(folders).into_iter().filter(is_local).filter_map(watch).collect();
+        let watched = BTreeSet::from_iter(self.folders.values().map(PathBuf::as_path));
         // What a link leads to is edited in another folder.
         let is_watched = |it: &Path| it.parent().is_some_and(|it| watched.contains(it)) && !it.is_symlink();
-        let unwatched = editions.keys().filter(|it| !is_watched(it.as_ref())).map(|it| (it.clone(), None));
-        Some(Self {
-            events,
-            unwatched: unwatched.collect(),
-            pid: std::process::id(),
-            folders,
-            editions,
-            growth: 0,
-            outdated: BTreeSet::new(),
-        })
+        self.unwatched = self.editions.keys().filter(|it| !is_watched(it.as_ref())).cloned().collect();
+        self.events = events;
     }
 
     /// Reads the edited files again. True if the bundle must change.
@@ -115,27 +133,43 @@ impl Edits {
     }
 
     fn touched(&mut self) -> BTreeSet<OsString> {
-        let (mut buffer, mut found) = ([MaybeUninit::uninit(); 4096], BTreeSet::new());
-        for (path, known) in self.unwatched.iter_mut().filter(|it| self.editions.contains_key(it.0)) {
-            let before = std::mem::replace(known, stamp(path));
+        let (mut found, is_whole) = self.announced();
+        if !is_whole {
+            self.watch();
+        }
+        let sweeps = !is_whole || self.swept.elapsed() > SWEEP;
+        if sweeps {
+            self.swept = Instant::now();
+        }
+        let due = if sweeps { Vec::from_iter(self.editions.keys()) } else { Vec::from_iter(&self.unwatched) };
+        for path in due.into_iter().filter(|it| self.editions.contains_key(*it)) {
+            let now = stamp(path);
+            let before = self.stamps.insert(path.clone(), now.clone()).flatten();
             // One that has gone stays as it was shipped.
-            let is_edited = (before.is_none() || before != *known) && Path::new(path).exists();
+            let is_edited = (before.is_none() || before != now) && Path::new(path).exists();
             found.extend(is_edited.then(|| path.clone()));
         }
+        found
+    }
+
+    /// The files of which events have told, and whether there can be no others.
+    fn announced(&self) -> (BTreeSet<OsString>, bool) {
+        let (mut buffer, mut found, mut is_whole) = ([MaybeUninit::uninit(); 4096], BTreeSet::new(), true);
         let Some(events) = self.events.as_ref().filter(|_| self.pid == std::process::id()) else {
-            return found;
+            return (found, true);
         };
+        let gaps = ReadFlags::QUEUE_OVERFLOW | ReadFlags::MOVE_SELF | ReadFlags::IGNORED;
         let mut events = inotify::Reader::new(events, &mut buffer);
         while let Ok(event) = events.next() {
-            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
-                found.extend(self.editions.keys().cloned());
-            } else if let Some((folder, name)) = self.folders.get(&event.wd()).zip(event.file_name()) {
+            is_whole &= !event.events().intersects(gaps);
+            if let Some((folder, name)) = self.folders.get(&event.wd()).zip(event.file_name()) {
                 let name = name.to_bytes();
                 let name = LOGS.iter().find_map(|it| name.strip_suffix(it.as_bytes())).unwrap_or(name);
-                found.insert(folder.join(OsStr::from_bytes(name)).into());
+                let path = folder.join(OsStr::from_bytes(name));
+                found.extend(path.exists().then(|| path.into()));
             }
         }
-        found
+        (found, is_whole)
     }
 
     /// It comes before the home.

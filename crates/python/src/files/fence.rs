@@ -8,8 +8,10 @@ use std::sync::LazyLock;
 use hopstep_fence::{ADDRESS_VARIABLE, Code, Scope, Terms, set_paused};
 use hopstep_ring::FILES_VARIABLE;
 use parking_lot::Mutex;
+use pyo3::exceptions::PyBaseException;
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
 
 use crate::imported;
 use crate::worker::Worker;
@@ -104,6 +106,9 @@ enum Fenced {
     SetUp(Py<PyAny>, Vec<(i32, i32)>),
 }
 
+/// A call's value, or what it raised.
+type Outcome<'py> = (Option<Bound<'py, PyAny>>, Option<Py<PyBaseException>>);
+
 /// The offsets of set-ups in a function that also does a task's own work. As its profiler, the fence hears of its calls.
 struct Spans {
     code: Py<PyAny>,
@@ -181,6 +186,20 @@ impl Fence {
         } else {
             Ok(())
         }
+    }
+
+    /// Calls the function within it, and adds no frame.
+    #[pyo3(signature = (function, /, *args, **keywords))]
+    fn call<'py>(
+        this: &Bound<'py, Self>,
+        function: &Bound<'py, PyAny>,
+        args: &Bound<'py, PyTuple>,
+        keywords: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Outcome<'py>> {
+        Self::__enter__(this)?;
+        let outcome = function.call(args, keywords);
+        Self::__exit__(this, args)?;
+        Ok(outcome.map_or_else(|it| (None, Some(it.into_value(this.py()))), |it| (Some(it), None)))
     }
 
     /// The fence begins with a call within a span, and ends with the next one outside. Between calls it is paused.

@@ -79,7 +79,9 @@ impl<'py> Verdict<'py> {
         let watch = watch(&object.getattr("watched")?)?;
         let reloads = loaded::watch(object.getattr("reloaded")?.extract()?)?;
         let places = |name| PyResult::Ok(Left::of(object.getattr(name)?.extract()?, Vec::new()));
-        let connections = Connections::of(py, scope, [&left, &places("declared")?, &places("stored")?])?;
+        let assigned: Vec<String> = object.getattr("assigned")?.extract()?;
+        let connections =
+            Connections::of(py, scope, [&left, &places("declared")?, &places("stored")?], &assigned)?;
         let key = format!("{} {:?}", object.getattr("key")?, connections.describe(py));
         let is_refusal = object.getattr("errors")?.is_truthy()?;
         Ok(Self { object, key, left, watch, reloads, is_refusal, connections })

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use pyo3::types::{PyDict, PyString};
 use pyo3::{intern, types::PyModule};
 
 use self::search::Path;
@@ -41,17 +41,23 @@ struct Seen {
 
 impl Connections {
     /// `left` is what stays at home, `declared` what `per_worker` names, and `stored` what the task's code assigns.
+    /// Nothing shows which connection a pool lends, so for those `assigned` has the names that it assigns anywhere.
     pub fn of<'py>(
         py: Python<'py>,
         scope: &Scope,
         [left, declared, stored]: [&Left<'py>; 3],
+        assigned: &[String],
     ) -> PyResult<Self> {
         if !has_driver(py)? {
             return Ok(Self::default());
         }
         let mut all = Vec::new();
         for (path, connection) in search::find(scope.explore(py, left)?.globals_in_reach(), declared)? {
-            let mut settings = settings::of(&connection, |name| !stored.has(&connection, name))?;
+            let is_pooled = Path::new(py, &path).is_pooled();
+            let is_tasks = |name: &str| {
+                stored.has(&connection, name) || is_pooled && assigned.iter().any(|it| it == name)
+            };
+            let mut settings = settings::of(&connection, |name| !is_tasks(name))?;
             if !settings::is_connection(&connection.get_type()) {
                 let is_copy = matches!(&path[..], [module, name]
                     if !left.has(&imported!(py, "sys", "modules")?.get_item(module)?, &name[1..]));
@@ -144,8 +150,8 @@ fn compare(py: Python<'_>, forgets: bool) -> Option<String> {
         });
         let difference = ours.iter().find_map(|connection| {
             settings.iter().find_map(|(name, theirs)| {
-                let ours = summary(&connection.getattr(name).ok()?)?;
-                (ours != *theirs).then(|| problem(path, name, theirs, &ours))
+                let ours = summary(&settings::read(connection, &PyString::new(py, name))?)?;
+                (!settings::agree(name, &ours, theirs)).then(|| problem(path, name, theirs, &ours))
             })
         });
         if forgets && difference.is_none() && !ours.is_empty() {

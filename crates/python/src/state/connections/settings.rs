@@ -32,13 +32,13 @@ impl Setting {
 
     /// Another thread may not be allowed to ask.
     pub fn has_changed(&self, connection: &Bound<'_, PyAny>) -> bool {
-        let now = connection.getattr(self.name.bind(connection.py()));
+        let now = read(connection, self.name.bind(connection.py()));
         let is_same = |it: &Bound<'_, PyAny>| {
             it.is(&self.value) && !it.is_instance_of::<PyDict>()
                 || it.is_exact_instance_of::<PyString>() && it.eq(&self.value).unwrap_or(false)
                 || summary(it).as_ref() == Some(&self.summary)
         };
-        now.is_ok_and(|it| !is_same(&it))
+        now.is_some_and(|it| !is_same(&it))
     }
 }
 
@@ -85,8 +85,9 @@ pub fn of(connection: &Bound<'_, PyAny>, wanted: impl Fn(&str) -> bool) -> PyRes
     );
     names.sort_unstable();
     names.dedup();
-    let read = |name: &String| {
-        let (name, value) = (PyString::intern(py, name), connection.getattr(name).ok()?);
+    let setting = |name: &String| {
+        let name = PyString::intern(py, name);
+        let value = read(connection, &name)?;
         // A connection's own dict is what its library works on.
         Some(()).filter(|()| is_source || !value.is_instance_of::<PyDict>())?;
         Some(Setting {
@@ -96,7 +97,27 @@ pub fn of(connection: &Bound<'_, PyAny>, wanted: impl Fn(&str) -> bool) -> PyRes
             is_lost: false,
         })
     };
-    Ok(names.iter().filter_map(read).collect())
+    Ok(names.iter().filter_map(setting).collect())
+}
+
+/// A property may connect and run a query, so it is never called. It counts if `_name` keeps its value.
+pub fn read<'py>(connection: &Bound<'py, PyAny>, name: &Bound<'py, PyString>) -> Option<Bound<'py, PyAny>> {
+    let entry = connection.get_type().mro().iter().find_map(|it| dict_of(&it)?.get_item(name).ok()?);
+    let property = imported!(name.py(), "builtins", "property").ok()?;
+    if entry.is_some_and(|it| it.is_instance(property).unwrap_or(true)) {
+        dict_of(connection)?.get_item(format!("_{name}")).ok()?
+    } else {
+        connection.getattr(name).ok()
+    }
+}
+
+/// For two summaries. A library that puts a setting back names the usual default, where a new connection has `None`.
+pub fn agree(name: &str, one: &str, other: &str) -> bool {
+    let is_default = |it: &str| {
+        let is_usual_level = name == "isolation_level" && (it == "1" || it.contains("READ_COMMITTED"));
+        matches!(it, "None" | "False") || is_usual_level
+    };
+    one == other || is_default(one) && is_default(other)
 }
 
 /// Those that can be set. Any other is a status.

@@ -23,7 +23,7 @@ use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::conflicts::{Client, Conflicts};
-use self::set_ups::{Repeats, SetUp, set_ups_of, work_of};
+use self::set_ups::{Repeats, SetUp, assigned_outside, set_ups_of, work_of};
 pub use self::steps::Code;
 use self::steps::{How, Name};
 use self::things::{Key, Things};
@@ -49,6 +49,8 @@ pub struct Findings<'py> {
     connections: Vec<Bound<'py, PyAny>>,
     /// The attributes of libraries' objects that it assigns, other than in a set-up.
     stored: Vec<Place<'py>>,
+    /// The names of the attributes that it assigns in any object, other than in a set-up.
+    assigned: Vec<String>,
     /// Those that a worker repeats: a file, a function, two offsets, a label, whether it must add no rows, and the
     /// loggers whose level it sets.
     set_ups: Vec<(String, String, usize, usize, String, bool, String)>,
@@ -161,6 +163,7 @@ pub fn find_own<'py>(
     let stores =
         stores.map(|it| it.place).filter(|it| it.1.is_some() && things.shape(it.0) == Some(Shape::Opaque));
     found.stored = stores.filter_map(|it| place_of(&things, it)).collect();
+    found.assigned = assigned_outside(&set_ups, &task);
     found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
     for set_up in set_ups.iter().filter(|it| left.contains(&it.guard)) {
         let SetUp { guard, frame, block, .. } = set_up;

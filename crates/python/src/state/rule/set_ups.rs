@@ -139,6 +139,18 @@ pub fn work_of<'a>(set_ups: &[SetUp], task: &'a Facts) -> Work<'a> {
     work
 }
 
+/// The names of the attributes that the task's code assigns outside these.
+pub fn assigned_outside(set_ups: &[SetUp], task: &Facts) -> Vec<String> {
+    let within: FxHashSet<_> = work_of(set_ups, task).steps.iter().map(|it| it.0).collect();
+    let codes = task.runs_of.values().filter_map(|it| Some(&task.runs[*it.first()?].code));
+    let steps = codes.flat_map(|code| code.steps.iter().enumerate().map(|(at, it)| ((code.id(), at), it)));
+    let names = steps.filter_map(|(site, step)| match step.verb {
+        Verb::SetAttribute(name) if !within.contains(&site) => Some(name.to_string()),
+        _ => None,
+    });
+    Vec::from_iter(BTreeSet::from_iter(names))
+}
+
 pub struct Repeats<'a, 'b, 'py> {
     pub conflicts: &'b mut Conflicts<'a, 'py>,
     /// The worker's own places that the client has changed.
