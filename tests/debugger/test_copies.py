@@ -368,7 +368,7 @@ def test_a_workers_start_is_confined_and_a_rerun_tries_a_fix(s, cluster, log, se
     assert (
         ending(s) == f"the copy of book returned 70; the original (task {top.copy_of}) returned 700"
     )
-    with pytest.raises(TaskFinished, match="SyntaxError"):
+    with pytest.raises(ValueError, match="SyntaxError"):
         top.rerun(write_service("(", "fix/service.py"))
     with pytest.raises(ValueError, match="cannot read"):
         top.rerun(log.parent / "missing")

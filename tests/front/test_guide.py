@@ -121,7 +121,8 @@ def test_an_editor_and_python_do_the_same_as_far_as_the_role_allows(desk, tmp_pa
         editor.ask("continue", threadId=editor.event("stopped")["threadId"], singleThread=True)
         editor.take(lambda it: "quote returned 40480;" in it.get("body", {}).get("output", ""))
         assert late in console(":jobs --saved --state failed")
-        new = console(f":retry {late} --code fix")
+        new, taken = console(f":retry {late} --code fix").splitlines()
+        assert taken.endswith("fix: desk.py")
 
     with connected(oncall), Session() as s:
         [job] = s.jobs(labels={"order": "O-40123"}, finished=True)

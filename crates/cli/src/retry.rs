@@ -35,7 +35,9 @@ pub fn retry(RetryArgs { jobs, code, force }: RetryArgs, cluster: Option<&Path>)
             tell(&it.text);
         }
     };
-    let tool = &mut Tool::connect_as(GuestKind::Tool, cluster_file(cluster)?, show)?;
+    // Tasks check the code first.
+    let kind = if code.is_some() { GuestKind::Client } else { GuestKind::Tool };
+    let tool = &mut Tool::connect_as(kind, cluster_file(cluster)?, show)?;
     let mut problems = Vec::new();
     for job in jobs {
         match retrying::retry(tool, job, code.as_deref(), force, |notice| {

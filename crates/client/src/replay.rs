@@ -8,7 +8,7 @@ use aho_corasick::AhoCorasick;
 use bytes::Bytes;
 use hopstep_protocol::debug::{LaunchDebug, SessionRoute};
 use hopstep_protocol::survey::{Answer, FailedCall, Question};
-use hopstep_protocol::worker::{FromWorker, Launch};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply};
 use hopstep_protocol::{Blob, BlobId, Call, Failure, JobId, Mint, ObjectId, Outcome, TaskId, Ticket};
 
 pub use hopstep_runtime::view::failures::{changes, ending_of};
@@ -23,19 +23,45 @@ pub struct Replay {
     pub call: Call,
 }
 
-/// Gives a code bundle with the modules of a folder in place of its own.
-pub type Mender = fn(&Blob, &Path) -> Result<Blob, String>;
+/// What runs the trial imports of the old code and the new.
+pub struct Prober<'a> {
+    /// Launches the call as a job of its own, and waits for it.
+    pub run: &'a mut dyn FnMut(FailedCall) -> Result<Outcome, String>,
+    pub is_confined: bool,
+}
+
+pub struct Mended {
+    pub code: Blob,
+    /// For the user.
+    pub notices: Vec<String>,
+}
+
+/// Gives a call's code bundle with the files of a folder in place of its own.
+pub type Mender = fn(&FailedCall, &Path, Prober) -> Result<Mended, String>;
 
 /// This crate cannot read a bundle. The process that hosts it says how, once.
 pub static MENDER: OnceLock<Mender> = OnceLock::new();
 
-/// Has the call run the code in this folder.
-pub fn mend(failed: &mut FailedCall, folder: &Path) -> Result<(), String> {
-    let bundle = failed.blobs.iter_mut().find(|blob| blob.id == failed.call.code);
-    let (bundle, mender) = bundle.zip(MENDER.get()).ok_or("the task's code cannot be replaced")?;
-    *bundle = mender(bundle, folder)?;
-    failed.call.code = bundle.id;
-    Ok(())
+/// Has the call run the code in this folder. Gives notices for the user.
+pub fn mend_by(prober: Prober, failed: &mut FailedCall, folder: &Path) -> Result<Vec<String>, String> {
+    let Mended { code, notices } =
+        MENDER.get().ok_or("the task's code cannot be replaced")?(failed, folder, prober)?;
+    failed.blobs.retain(|blob| blob.id != failed.call.code);
+    failed.call.code = code.id;
+    failed.blobs.push(code);
+    Ok(notices)
+}
+
+/// The same, with probes that are ordinary tasks of the asker's.
+pub fn mend<S: Surveyor>(
+    asker: &mut S,
+    failed: &mut FailedCall,
+    folder: &Path,
+) -> Result<Result<Vec<String>, String>, S::Error> {
+    let mut lost = None;
+    let run = &mut |call| asker.run(call).map_err(|error| lost = Some(error)).map_err(|()| String::new());
+    let mended = mend_by(Prober { run, is_confined: false }, failed, folder);
+    lost.map_or(Ok(mended), Err)
 }
 
 /// The task's last failed attempt.
@@ -114,10 +140,42 @@ impl Replay {
 
     /// What launches it as work of this session. The client is granted its results.
     pub fn messages(self, session: SessionRoute, edits: u64) -> impl Iterator<Item = FromWorker> {
+        self.launch(
+            Ticket::CLIENT,
+            Some(Box::new(LaunchDebug { marking: Some(session), edits, ..Default::default() })),
+        )
+    }
+
+    /// For a client that has no other use for its code. Gives the outcome of the first result.
+    pub fn run<E>(
+        self,
+        send: impl Fn(FromWorker),
+        get: impl FnOnce(ObjectId) -> Result<Reply, E>,
+    ) -> Result<Outcome, E> {
+        let (code, result) = (self.call.code, self.call.task.result(0));
+        self.blobs
+            .clone()
+            .into_iter()
+            .map(FromWorker::Define)
+            .chain(self.launch(Ticket::CLIENT, None))
+            .for_each(&send);
+        let reply = get(result);
+        [FromWorker::Forget(code), FromWorker::Release(result)].into_iter().for_each(send);
+        reply.map(only_outcome)
+    }
+
+    pub fn launch(self, by: Ticket, debug: Option<Box<LaunchDebug>>) -> impl Iterator<Item = FromWorker> {
         let releases: Vec<_> = self.objects.iter().map(|(id, _)| FromWorker::Release(*id)).collect();
-        let debug = Some(Box::new(LaunchDebug { marking: Some(session), edits, ..Default::default() }));
-        let launch = Launch { by: Ticket::CLIENT, call: self.call, debug };
+        let launch = Launch { by, call: self.call, debug };
         [FromWorker::Restore(self.objects), FromWorker::Launch(launch)].into_iter().chain(releases)
+    }
+}
+
+/// Of a `Get` of one ref.
+pub fn only_outcome(reply: Reply) -> Outcome {
+    match reply {
+        Reply::Got(mut outcomes) if outcomes.len() == 1 => outcomes.remove(0),
+        other => unreachable!("a get was answered with {other:?}"),
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::saved::JobState;
-use hopstep_protocol::survey::{Answer, Question, RetryStep};
+use hopstep_protocol::survey::{Answer, FailedCall, Question, RetryStep};
 use hopstep_protocol::{Blob, JobId};
 
 use crate::Surveyor;
@@ -71,20 +71,18 @@ pub fn retry<S: Surveyor>(
     if job.client().is_some() {
         return Ok(Err(Refusal::Other(format!("job {job} is not a saved job: only submit() makes those"))));
     }
-    let bundle =
-        match ask_store(asker, Question::Retry(job, RetryStep::Check { wants_code: code.is_some() }))? {
-            Answer::Code(bundle) => bundle,
-            Answer::Retried(new) => {
-                if code.is_some() {
-                    tell(format!(
-                        "job {job} has been retried already, as job {new}, so this code is not used"
-                    ));
-                }
-                return Ok(Ok(new));
+    let call = match ask_store(asker, Question::Retry(job, RetryStep::Check { wants_code: code.is_some() }))?
+    {
+        Answer::Code(call) => call,
+        Answer::Retried(new) => {
+            if code.is_some() {
+                tell(format!("job {job} has been retried already, as job {new}, so this code is not used"));
             }
-            other => return Ok(Err(refusal(job, other))),
-        };
-    let bundle = match code.map(|folder| mend(bundle, folder)).transpose() {
+            return Ok(Ok(new));
+        }
+        other => return Ok(Err(refusal(job, other))),
+    };
+    let bundle = match code.map(|folder| mend(asker, call, folder, &mut tell)).transpose()?.transpose() {
         Ok(bundle) => bundle,
         Err(why) => return Ok(Err(Refusal::Other(format!("job {job} is not retried: {why}")))),
     };
@@ -98,14 +96,27 @@ pub fn retry<S: Surveyor>(
 }
 
 #[cfg(feature = "debugger")]
-fn mend(bundle: Option<Blob>, folder: &Path) -> Result<Blob, String> {
-    let (bundle, mender) = bundle.zip(crate::replay::MENDER.get()).ok_or("its code cannot be replaced")?;
-    mender(&bundle, folder)
+fn mend<S: Surveyor>(
+    asker: &mut S,
+    call: Option<Box<FailedCall>>,
+    folder: &Path,
+    tell: impl FnMut(String),
+) -> Result<Result<Blob, String>, S::Error> {
+    let Some(mut call) = call else { return Ok(Err("its code cannot be replaced".into())) };
+    Ok(crate::replay::mend(asker, &mut call, folder)?.and_then(|notices| {
+        notices.into_iter().for_each(tell);
+        call.blobs.into_iter().find(|it| it.id == call.call.code).ok_or("its code is missing".into())
+    }))
 }
 
 #[cfg(not(feature = "debugger"))]
-fn mend(_: Option<Blob>, _: &Path) -> Result<Blob, String> {
-    Err("this hopstep was built without the debugger, which --code needs".into())
+fn mend<S: Surveyor>(
+    _: &mut S,
+    _: Option<Box<FailedCall>>,
+    _: &Path,
+    _: impl FnMut(String),
+) -> Result<Result<Blob, String>, S::Error> {
+    Ok(Err("this hopstep was built without the debugger, which --code needs".into()))
 }
 
 /// Waits until no node has a task of a job that has ended, nor a thread, a subprocess or an actor's call that those have left.

@@ -109,6 +109,13 @@ pub trait Surveyor {
 
     fn survey(&mut self, survey: Survey) -> Result<Vec<Response>, Self::Error>;
 
+    /// Launches the call under new ids, and waits for its outcome.
+    #[cfg(feature = "debugger")]
+    fn run(
+        &mut self,
+        call: hopstep_protocol::survey::FailedCall,
+    ) -> Result<hopstep_protocol::Outcome, Self::Error>;
+
     /// Calls `ask` while it holds a ref to the saved job's result.
     fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T;
 

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use hopstep_protocol::survey::{Response, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker, Waiting};
-use hopstep_protocol::{GuestKind, JobId, Printed, Stream, Ticket};
+use hopstep_protocol::{GuestKind, JobId, Mint, Printed, Stream, Ticket};
 
 use crate::{Client, Delivery, Error, Surveyor};
 
 pub struct Tool {
     client: Client,
+    pub mint: Mint,
     deliveries: Receiver<Delivery>,
     last_request: RequestId,
     show: Box<dyn Fn(Printed) + Send>,
@@ -31,7 +32,7 @@ impl Tool {
         let (sender, deliveries) = mpsc::channel();
         let deliver = move |delivery| drop(sender.send(delivery));
         let client = Client::connect_as(kind, cluster_file, None, "", deliver)?;
-        Ok(Self { client, deliveries, last_request: 0, show: Box::new(show) })
+        Ok(Self { mint: client.mint(), client, deliveries, last_request: 0, show: Box::new(show) })
     }
 
     pub fn client(&self) -> &Client {
@@ -69,6 +70,18 @@ impl Surveyor for Tool {
             Reply::Responses(responses) => Ok(responses),
             other => unreachable!("a survey was answered with {other:?}"),
         }
+    }
+
+    #[cfg(feature = "debugger")]
+    fn run(
+        &mut self,
+        call: hopstep_protocol::survey::FailedCall,
+    ) -> Result<hopstep_protocol::Outcome, Error> {
+        let (replay, tool) =
+            (crate::replay::Replay::new(call, &mut self.mint), std::cell::RefCell::new(self));
+        let get =
+            |id| tool.borrow_mut().ask(|it| FromWorker::Get(Waiting::aside(Ticket::CLIENT, it, id, None)));
+        replay.run(|message| tool.borrow().client.send(message), get)
     }
 
     fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T {

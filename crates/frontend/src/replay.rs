@@ -28,8 +28,12 @@ pub(crate) fn start(
     };
     let mut tool = Tool::connect_as(GuestKind::Client, cluster, show)?;
     let mut failed = failed_call(&mut tool, task)??;
-    code.map(|folder| mend(&mut failed, folder)).transpose().map_err(anyhow::Error::msg)?;
-    let replay = Replay::new(failed, &mut tool.client().mint());
+    if let Some(folder) = code {
+        for notice in mend(&mut tool, &mut failed, folder)?.map_err(anyhow::Error::msg)? {
+            tell(Happening::Printed { stream: "stderr", text: format!("hopstep: {notice}\n") });
+        }
+    }
+    let replay = Replay::new(failed, &mut tool.mint);
     let job = replay.job();
     session.expect_replay(job, task).wait()?;
     replay.blobs.iter().for_each(|blob| tool.client().send(FromWorker::Define(blob.clone())));

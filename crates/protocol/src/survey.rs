@@ -167,7 +167,7 @@ pub enum Answer {
     Above(PeerId, TaskId),
     SavedJob(JobId, crate::saved::JobState),
     Retried(JobId),
-    Code(Option<Blob>),
+    Code(Option<Box<FailedCall>>),
     Refused(String),
     /// A saved job's tasks have ended, but not a thread or a subprocess that they started, or a call that they made of an actor.
     Lingering,

@@ -175,6 +175,18 @@ impl Received {
             Some((id, bytes)) => stored::enter(py, link, *id, bytes)?,
             None => stored::leave(py)?,
         }
+        cfg_select! {
+            feature = "debugger" => crate::bundle::mended::enter(py, || self.function(py, link, index)),
+            _ => self.function(py, link, index),
+        }
+    }
+
+    fn function<'py>(
+        &self,
+        py: Python<'py>,
+        link: &Arc<Link>,
+        index: u32,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
         state::begin_task(py)?;
         let (members, classes) = match self.members.get() {
             Some(loaded) => loaded,

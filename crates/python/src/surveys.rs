@@ -33,6 +33,21 @@ impl Surveyor for Asker<'_> {
         }
     }
 
+    #[cfg(feature = "debugger")]
+    fn run(&mut self, call: hopstep_protocol::survey::FailedCall) -> PyResult<hopstep_protocol::Outcome> {
+        use hopstep_client::replay::{Replay, only_outcome};
+        let Self(py, caller) = self;
+        let (link, by, request) = (&caller.link, caller.live_ticket(*py)?, caller.new_request());
+        let mut replay = Replay::new(call, &mut link.mint.lock());
+        crate::debug::confined::before_launch(*py, "check of --code", &mut replay.call)?;
+        let _defined = Vec::from_iter(replay.blobs.iter().map(|blob| link.define(blob)));
+        let result = replay.call.task.result(0);
+        replay.launch(by, None).for_each(|message| link.send(message));
+        let _result = ObjectRef::granted(link, result);
+        let get = FromWorker::Get(Waiting { aside: false, ..Waiting::aside(by, request, result, None) });
+        caller.ask(*py, request, get, Slot::Freed).map(only_outcome)
+    }
+
     fn with_job_open<T>(&mut self, job: JobId, ask: impl FnOnce(&mut Self) -> T) -> T {
         self.1.link.note(FromWorker::OpenJob(job));
         let _result = ObjectRef::granted(&self.1.link, job.result());
@@ -84,7 +99,7 @@ pub fn await_tasks(py: Python<'_>, job: JobId) -> PyResult<()> {
     retrying::await_tasks(&mut Asker(py, Caller::here(py)?), job, false, |it| tell(py, it))?.map_err(error_of)
 }
 
-fn tell(py: Python<'_>, notice: String) {
+pub fn tell(py: Python<'_>, notice: String) {
     let stderr = py.import("sys").and_then(|sys| sys.getattr("stderr"));
     let _ = stderr.and_then(|it| it.call_method1("write", (format!("hopstep: {notice}\n"),)));
 }

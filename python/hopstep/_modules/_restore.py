@@ -78,6 +78,8 @@ class _State:
         self.ties = defaultdict[int, set[int]](set)
         self.refs: list[object] = []
         self.imported: set[str] = set()
+        # The same, in the client's order.
+        self.order: list[str] = []
         # The globals of each module that the client has changed, and has not sent.
         self.at_home: dict[str, list[str]] = {}
         self.early: dict[str, list[_early.Change]] = {}
@@ -150,7 +152,7 @@ def install(
     _variables.guard(set_ups or [], _state.inherited)
     _state.sections, _state.islands, _state.refs = sections, islands, refs
     _state.imported, _state.at_home, _state.settings = set(imported), at_home, settings
-    _state.early, _state.declarers = early, declarers
+    _state.early, _state.declarers, _state.order = early, declarers, imported
     if settings and settings.outputs:
         v0_5.spare(settings.outputs, imported)
     for index, island in enumerate(islands):

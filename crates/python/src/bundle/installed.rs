@@ -55,13 +55,10 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
         crate::files::listen();
     }
     let (at_hand, outdated) = (home::places_at_hand(code), edits::outdated(code));
+    // The client's own folders lack the fix.
+    #[cfg(feature = "debugger")]
+    let at_hand = if super::mended::note_installed(&bundle) { Vec::new() } else { at_hand };
     let enter = || {
-        #[cfg(feature = "debugger")]
-        if let Some(script) =
-            bundle.modules.get(MAIN).filter(|_| bundle.extras.env_vars.contains_key(super::mended::MARK))
-        {
-            super::mended::renew_functions(py, script)?;
-        }
         let installed = Py::new(
             py,
             Installed { bundle, contents, folder, written: OnceLock::new(), at_hand, outdated, bytecode },

@@ -46,7 +46,7 @@ type Modules = BTreeMap<String, Source>;
 type Files = BTreeMap<OsString, Option<Bytes>>;
 
 /// Saved jobs store this, so fields are only ever added at the end.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Bundle {
     /// Pickled functions are bytecode, which only this minor version can run.
     python: (u8, u8),

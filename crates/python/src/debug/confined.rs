@@ -151,6 +151,9 @@ fn judge(what: &str, thread: i32, has_had_lock: &AtomicBool) -> bool {
     let Some(confined) = CONFINED.get() else { return false };
     give_up_if_importing();
     let (attempt, session) = confined.task.lock().clone();
+    if session.is_none() && crate::bundle::mended::is_probe() {
+        return false;
+    }
     let live = || attempt.upgrade().filter(|it| !it.has_ended() && !it.is_interrupted());
     if let Some(replay) = replay::get() {
         replay.differ(format!("it would {what}"));

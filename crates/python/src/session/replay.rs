@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use super::calls::{OpenSession, raise};
 use crate::link::Caller;
 use crate::refs::ObjectRef;
-use crate::surveys::Asker;
+use crate::surveys::{Asker, tell};
 
 /// Gives a ref to its first result.
 pub(super) fn replay(
@@ -27,7 +27,10 @@ pub(super) fn replay(
         };
         raise(py, error(why.to_string()))
     })?;
-    code.map(|folder| mend(&mut failed, folder)).transpose().map_err(|why| raise(py, Error::Invalid(why)))?;
+    if let Some(folder) = code {
+        let notices = mend(&mut asker, &mut failed, folder)?.map_err(|why| raise(py, Error::Invalid(why)))?;
+        notices.into_iter().for_each(|notice| tell(py, notice));
+    }
     let link = asker.1.link;
     let replay = Replay::new(failed, &mut link.mint.lock());
     open.call(py, |session| session.expect_replay(replay.job(), task))?;

@@ -7,7 +7,7 @@ use hopstep_protocol::saved::{
     Description, JobRequest, JobState, JobStatus, Naming, SavedJob, Subject, Submitted, UNKNOWN_USER,
     not_retriable, unknown_job,
 };
-use hopstep_protocol::survey::{Answer, RetryStep, SurveyMessage};
+use hopstep_protocol::survey::{Answer, FailedCall, RetryStep, SurveyMessage};
 use hopstep_protocol::{AUDIT, Identity, JobId, PeerId, Role, TaskId};
 
 use super::jobs;
@@ -113,8 +113,9 @@ fn retry(
         _ if let Some(new) = row.retried_as => return Some(Answer::Retried(new)),
         _ if let Some(why) = refusal => return Some(Answer::Refused(why)),
         (RetryStep::Check { .. }, call) if is_kept => {
-            let bundle = |SavedJob { call, blobs, .. }| blobs.into_iter().find(|it| it.id == call.code);
-            return Some(Answer::Code(call.and_then(bundle)));
+            let whole =
+                |SavedJob { call, blobs, objects, .. }| FailedCall { call, attempt: 1, blobs, objects };
+            return Some(Answer::Code(call.map(whole).map(Box::new)));
         }
         (RetryStep::Run(bundle), Some(call)) => (call, bundle),
         _ => {

@@ -138,6 +138,10 @@ impl Engine {
         self.outputs.push_back(Output::Copy(order));
     }
 
+    pub(crate) fn tell_of_code(&mut self, original: TaskId, notice: String) {
+        self.event(EventKind::Log, Some(original), None, notice);
+    }
+
     /// Before this job is launched. False if it is no longer wanted.
     pub(crate) fn expect_copy(&mut self, job: JobId, order: &Order) -> bool {
         let is_wanted = self.ending.is_none() && order.step.is_none_or(|step| self.steps.contains_key(&step));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use hopstep_client::replay::{Replay, changes, ending_of, mend};
+use hopstep_client::replay::{Prober, Replay, changes, ending_of, mend_by};
 use hopstep_protocol::debug::{Ending, StepId};
 use hopstep_protocol::survey::{FailedCall, Question, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
@@ -66,10 +66,26 @@ fn kill(connection: &Connection, job: JobId) {
     _ = connection.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within: ENDS_WITHIN });
 }
 
+/// It runs the engineer's code too, so it is confined.
+fn probe(connection: &Connection, call: FailedCall) -> std::result::Result<Outcome, String> {
+    let mut replay = Replay::new(call, &mut connection.mint.lock());
+    let job = replay.job();
+    replay.call.options.confine(Confinement::of(job));
+    let get = |id| connection.ask(|it| FromWorker::Get(Waiting::aside(Ticket::CLIENT, it, id, None)));
+    let outcome = replay.run(|message| connection.client.send(message), get);
+    kill(connection, job);
+    outcome
+}
+
 fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) -> Result<String> {
     let (connection, Copy { of, function, .. }) = (shared.connection()?, &*order.copy);
     let mut call = order.call.take().map_or_else(|| recorded_call(shared, *of), |call| Ok(*call))?;
-    order.code.as_ref().map(|folder| mend(&mut call, folder)).transpose().map_err(Error::Invalid)?;
+    if let Some(folder) = &order.code {
+        let prober = Prober { run: &mut |call| probe(&connection, call), is_confined: true };
+        for notice in mend_by(prober, &mut call, folder).map_err(Error::Invalid)? {
+            shared.act(|state| state.engine.tell_of_code(*of, notice));
+        }
+    }
     let max_retries = call.call.options.max_retries;
     let mut replay = Replay::new(call, &mut connection.mint.lock());
     let (job, options) = (replay.job(), &mut replay.call.options);

@@ -1,0 +1,62 @@
+"""In the process that asks for `--code`: which probes to run, and what to make of their reports."""
+
+import pickle
+from collections.abc import Generator
+from pathlib import Path
+
+from hopstep._mending import edits
+from hopstep._mending.orders import Order, Report, digest_of_file
+
+_MOST_NAMED = 8
+# A probe's order; whether it has the old code; whether it needs the arguments; and its node.
+_Probe = tuple[bytes, bool, bool, str | None]
+
+
+def probes(
+    modules: dict[str, tuple[str, bytes, bytes]],
+    data_files: list[str],
+    at_home: dict[str, Path],
+    is_script_old: bool,
+    is_confined: bool,
+) -> Generator[_Probe, bytes, tuple[bytes, list[str]]]:
+    """`modules` have a path, an old text and a new one. Gives the job's order, and notices."""
+    reach = edits.reach({name: it[1:] for name, it in modules.items()}, data_files)
+    edited = [
+        it
+        for name, it in modules.items()
+        if it[1] != it[2] or (is_script_old and name == edits.MAIN)
+    ]
+    order = Order({path: old for path, old, _ in edited}, reach)
+
+    def probe(order: Order, node: str | None) -> Generator[_Probe, bytes, Report]:
+        result = yield pickle.dumps(order), order.probe == "old", order.loads, node
+        report: Report = pickle.loads(pickle.loads(result))
+        return report
+
+    old = yield from probe(order._replace(probe="old"), None)
+    failed = [f"{it} ({old.failed[it]})" for it in sorted(old.failed.keys() & reach.modules)]
+    if failed and not is_confined:
+        raise ValueError(f"the fix cannot be checked, as {old.node} cannot import {failed[0]}")
+    digests = tuple((path, digest_of_file(str(it))) for path, it in at_home.items())
+    trial = order._replace(probe="new", loads=not old.failed, at_home=digests, earlier=(old.found,))
+    new = yield from probe(trial, old.node)
+    if new.problems:
+        # A value that each import makes anew, such as a time, is no conflict.
+        again = yield from probe(order._replace(probe="old"), old.node)
+        new = yield from probe(trial._replace(earlier=(old.found, again.found)), old.node)
+    if new.problems:
+        more = len(new.problems) - 1
+        rest = f" (and {more} more)" if more else ""
+        raise ValueError(f"{new.problems[0]}{rest}. Run the fixed program itself instead")
+    notices = [f"the client's values are kept for {_listed(new.kept)}"] if new.kept else []
+    if old.failed and is_confined:
+        notices.append(
+            f"{_listed(sorted(old.failed))} cannot be imported without an effect, so it is not "
+            "checked that the copy has both your fix and the client's settings there"
+        )
+    return pickle.dumps(order._replace(plan=new.plan)), notices
+
+
+def _listed(names: list[str] | tuple[str, ...]) -> str:
+    more = len(names) - _MOST_NAMED
+    return ", ".join(names[:_MOST_NAMED]) + (f" and {more} more" if more > 0 else "")

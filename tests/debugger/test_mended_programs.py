@@ -1,0 +1,290 @@
+"""`retry --code` saves what the fixed program gives, or refuses by name before the key moves."""
+
+import json
+import textwrap
+
+import pytest
+
+import hopstep
+from support import PATIENCE, run_hopstep, run_script
+
+SUBMIT = """
+import json, os, sys
+
+job = hopstep.submit(book, *ARGS, key=sys.argv[1])
+try:
+    print(json.dumps([job.id, job.result()]))
+except KeyError:
+    print(json.dumps([job.id, None]))
+"""
+# Each job fails until it has the rate of NOK.
+RATES = 'RATES = {"SEK": 1}'
+NOK = '{"SEK": 1}', '{"SEK": 1, "NOK": 2}'
+
+
+def desk(price, top="", imports="rates"):
+    return f"""
+import hopstep, {imports}
+{textwrap.dedent(top)}
+
+@hopstep.remote
+def book(amount):
+    return [amount * rates.RATES["NOK"], {price}]
+"""
+
+
+def main(before="", after="", arguments="100"):
+    return f"{before}\nimport hopstep, desk\nfrom desk import book\n{after}\nARGS = [{arguments}]"
+
+
+TRIAL = 'import sys\nDRY = "--trial" in sys.argv\nOFF = {"acme": 0.5} if DRY else {}'
+LOGGED = """
+def logged(function):
+    def wrapper(*args):
+        return function(*args)
+    return wrapper
+
+def make(rate):
+    def tariff(km):
+        return km * rate * 10 + FEE
+    return tariff
+
+FEE = 1
+"""
+OF_SCRIPT = """
+import hopstep, rates
+from rates import RATES, VAT as TAX
+DOUBLE = 2 * TAX
+ARGS = [100]
+
+@hopstep.remote
+def book(amount):
+    return [amount * RATES["NOK"], {}]
+"""
+VAT = {"rates.py": RATES + "\nVAT = 20"}
+
+MERGED = {
+    "settings from before hopstep's import": (
+        {
+            "config.py": "DRY = False\nOFF = {}",
+            "desk.py": desk("config.DRY, config.OFF", imports="config, rates"),
+            "main.py": main("import config\nconfig.DRY = True\nconfig.OFF['acme'] = 0.5"),
+        },
+        [],
+        [True, {"acme": 0.5}],
+    ),
+    "settings from the command line": (
+        {"config.py": TRIAL, "desk.py": desk("config.DRY, config.OFF", imports="config, rates")},
+        [],
+        [True, {"acme": 0.5}],
+    ),
+    "another key of the fixed table": (
+        {"desk.py": desk("rates.RATES"), "main.py": main(after="desk.rates.RATES['DKK'] = 3")},
+        [],
+        [{"SEK": 1, "NOK": 2, "DKK": 3}],
+    ),
+    "a plugin that no task imports": (
+        {
+            "rates.py": RATES + "\nVAT = {}",
+            "norway.py": "from rates import VAT\nVAT['NOK'] = 20",
+            "denmark.py": "from rates import VAT\nVAT['DKK'] = 7",
+            "desk.py": desk("sorted(rates.VAT.items())"),
+            "main.py": main(after="import denmark, norway"),
+        },
+        [("= 20", "= 25")],
+        [[["DKK", 7], ["NOK", 25]]],
+    ),
+    "a registry that a later import names": (
+        {
+            "rates.py": RATES + "\nALL = {}\ndef add(mode, rate):\n    ALL[mode] = rate",
+            "ferry.py": "import rates\nrates.add('ferry', lambda: 15)\nrates.add('air', 8)",
+            "desk.py": desk("rates.ALL['ferry'](), rates.ALL['air']", imports="rates"),
+            "main.py": main("import hopstep, ferry"),
+        },
+        [("15", "16"), ("8", "9")],
+        [16, 9],
+    ),
+    "an enum, a dataclass and a new method": (
+        {
+            "desk.py": desk(
+                "Fuel.AIR.value, Fuel(7).name, Terms().days, TERMS.due(), TERMS.owner",
+                """
+                import dataclasses, enum
+
+                class Fuel(enum.Enum):
+                    AIR = 70
+
+                @dataclasses.dataclass
+                class Terms:
+                    days: int = 30
+                    owner: str = "nobody"
+                    # due
+
+                TERMS = Terms()
+                """,
+            ),
+            "main.py": main(after="desk.TERMS.owner = 'ada'"),
+        },
+        [("= 70", "= 7"), ("= 30", "= 14"), ("# due", "def due(self): return self.days + 1")],
+        [7, "AIR", 14, 15, "ada"],
+    ),
+    "a time, a pattern and an array": (
+        {
+            "desk.py": desk(
+                "STARTED > 0, CODE.pattern, TABLE.tolist()",
+                "import numpy, re, time\nSTARTED = time.time()\nCODE = re.compile('a')\n"
+                "TABLE = numpy.array([1, 5])",
+            )
+        },
+        [("'a'", "'b'"), ("[1, 5]", "[1, 6]")],
+        [True, "b", [1, 6]],
+    ),
+    "functions that travel by value": (
+        {
+            "desk.py": desk("tariff(1), OWN(1), 3", LOGGED + "OWN = None").replace(
+                "def book(amount", "@logged\ndef book(amount, tariff"
+            ),
+            "main.py": main(after="desk.OWN = desk.make(2)", arguments="100, desk.make(7)"),
+        },
+        [("rate * 10", "rate"), ("FEE = 1", "FEE = 100"), (", 3]", ", 4]")],
+        [107, 102, 4],
+    ),
+    "the script's imported constant": (
+        VAT | {"main.py": OF_SCRIPT.format("TAX")},
+        [("= 20", "= 25")],
+        [25],
+    ),
+    "a module's data file": (
+        {
+            "shop/__init__.py": "import importlib.resources as r\nFEE = r.files('shop')/'fee.csv'",
+            "shop/fee.csv": "1800",
+            "desk.py": desk(
+                "FIRST, shop.FEE.read_text()", "FIRST = shop.FEE.read_text()", "rates, shop"
+            ),
+        },
+        [("1800", "180")],
+        ["180", "180"],
+    ),
+}
+
+REFUSED = {
+    "both have changed a value": (
+        VAT | {"desk.py": desk("rates.VAT"), "main.py": main(after="desk.rates.VAT = 7")},
+        [("= 20", "= 25")],
+        "the fix changes rates.VAT",
+    ),
+    "the script sets a default again": (
+        {
+            "rates.py": RATES + "\nDRY = True",
+            "desk.py": desk("rates.DRY"),
+            "main.py": main(after="desk.rates.DRY = bool(1)"),
+        },
+        [("= True", "= False")],
+        "the fix changes rates.DRY",
+    ),
+    "a value from the command line is edited": (
+        {"config.py": TRIAL, "desk.py": desk("config.OFF", imports="config, rates")},
+        [("0.5", "0.1")],
+        "config.OFF['acme']",
+    ),
+    "a setting that the old code did not use": (
+        {"config.py": TRIAL, "desk.py": desk("'live'", imports="config, rates")},
+        [("'live'", "config.DRY")],
+        "config.DRY",
+    ),
+    "the script has computed with the old value": (
+        VAT | {"main.py": OF_SCRIPT.format("DOUBLE")},
+        [("= 20", "= 25")],
+        "its DOUBLE",
+    ),
+    "a closure's factory": (
+        {
+            "desk.py": desk("tariff(1)", LOGGED).replace("book(amount", "book(amount, tariff"),
+            "main.py": main(arguments="100, desk.make(7)"),
+        },
+        [("def make(rate):", "def make(rate):\n    rate /= 100")],
+        "make.<locals>.tariff",
+    ),
+    "a data file that did not travel": (
+        {
+            "fee.csv": "1800",
+            "desk.py": desk("open(__file__.replace('desk.py', 'fee.csv')).read()"),
+        },
+        [("1800", "180")],
+        "fee.csv did not travel",
+    ),
+    "a fix that cannot be imported": (
+        {"desk.py": desk("0", "LIMIT = 5")},
+        [("LIMIT = 5", "LIMIT = FIVE")],
+        "NameError",
+    ),
+}
+
+
+@pytest.fixture
+def retry(cluster, tmp_path):
+    """Gives the failed job's id, and what retries it with some edits."""
+
+    def write(folder, files, edits):
+        for name, text in files.items():
+            for old, new in edits:
+                text = text.replace(old, new)
+            (path := tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text + SUBMIT * name.endswith("main.py"))
+        return tmp_path / folder
+
+    def fail(files, script="main.py"):
+        files = {"rates.py": RATES, script: main()} | files
+        words = write("old", files, []) / script, tmp_path, "--trial"
+        job, value = json.loads(run_script(*words, cluster=cluster).stdout)
+        assert value is None
+
+        def retry(edits, job=job):
+            fix = write("fix", files, edits)
+            return run_hopstep("retry", job, "--code", fix, cluster=cluster, check=False)
+
+        return job, retry
+
+    return fail
+
+
+def saved(tmp_path):
+    return json.loads(json.dumps(hopstep.job(key=str(tmp_path)).result(PATIENCE)))
+
+
+@pytest.mark.parametrize("case", MERGED)
+def test_a_retry_has_the_fix_and_the_clients_settings(retry, tmp_path, case):
+    files, edits, expected = MERGED[case]
+    done = retry(files)[1]([NOK, *edits])
+    assert done.returncode == 0, done.stderr
+    assert saved(tmp_path) == [200, *expected], done.stderr
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_what_cannot_be_merged_is_refused_before_the_key_moves(retry, tmp_path, case):
+    files, edits, words = REFUSED[case]
+    job, again = retry(files)
+    done = again([NOK, *edits])
+    assert (done.returncode, words in done.stderr) == (1, True), done.stderr
+    assert hopstep.job(key=str(tmp_path)).id == job
+
+
+def test_a_script_below_the_projects_folder_is_taken_too(retry, tmp_path):
+    script = "import sys\nsys.path.append(sys.path[0] + '/..')" + OF_SCRIPT.format("'old'")
+    done = retry(VAT | {"bin/main.py": script}, "bin/main.py")[1]([NOK, ("'old'", "'new'")])
+    assert "bin/main.py, rates.py" in done.stderr
+    assert saved(tmp_path) == [200, "new"]
+
+
+def test_a_second_fix_is_merged_with_the_clients_own_code(retry, tmp_path):
+    files = MERGED["settings from before hopstep's import"][0] | VAT
+    files["desk.py"] = desk("config.DRY, rates.VAT", imports="config, rates")
+    again = retry(files)[1]
+    second = again([("= 20", "= 21")]).stdout.strip()
+    with pytest.raises(KeyError):
+        hopstep.job(second).result(PATIENCE)
+    assert (
+        "the client's values are kept for config.DRY"
+        in again([NOK, ("= 20", "= 25")], second).stderr
+    )
+    assert saved(tmp_path) == [200, True, 25]
