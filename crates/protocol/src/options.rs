@@ -55,9 +55,18 @@ pub struct ProcessOptions {
     pub trace: BTreeMap<String, String>,
     /// Set for a copy or a reopened record, and all that it launches. It is never stored.
     pub confined: Option<Confinement>,
+    /// Set if `Options::node` is from a scheduling strategy.
+    pub affinity: Option<Affinity>,
     /// With the inherited ones, once it is launched. `encoded_process` sends them.
     #[serde(skip)]
     pub labels: Labels,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Affinity {
+    Soft,
+    /// The task is refused if its node is lost.
+    Hard,
 }
 
 /// Work that must change nothing outside itself (journal/2660).
@@ -183,6 +192,7 @@ static DEFAULT_PROCESS: ProcessOptions = ProcessOptions {
     actor: None,
     trace: BTreeMap::new(),
     confined: None,
+    affinity: None,
     labels: Labels::NONE,
 };
 

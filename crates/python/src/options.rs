@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::Options;
 use hopstep_protocol::actors::{GPU, Resources, custom_resources};
 use hopstep_protocol::limits::MAX_RETURNS;
 use hopstep_protocol::tapes::Taping;
+use hopstep_protocol::{Affinity, Options};
 use pyo3::exceptions::{PyBaseException, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
@@ -37,12 +37,20 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             "num_cpus" => options.milli_cpus = given.map_or(Ok(default.milli_cpus), Given::milli_cpus)?,
             "scheduling_strategy" if value.hasattr("node_id")? => {
                 let node = Given { name: "node_id", value: &value.getattr("node_id")? }.text()?;
-                let is_unknown = value.getattr("soft")?.is_truthy()?
-                    && !crate::waits::nodes(value.py())?.iter().any(|it| **it == *node);
+                let is_soft = value.getattr("soft")?.is_truthy()?;
+                let is_unknown = is_soft && !crate::waits::nodes(value.py())?.iter().any(|it| **it == *node);
+                let affinity = if is_soft { Affinity::Soft } else { Affinity::Hard };
                 options.node = (!is_unknown).then_some(node);
+                options.change_process(|process| process.affinity = (!is_unknown).then_some(affinity));
             }
-            "scheduling_strategy" => options.spread = given.map_or(Ok(false), Given::spreads)?,
-            "node" => options.node = given.map(Given::text).transpose()?,
+            "scheduling_strategy" => {
+                options.spread = given.map_or(Ok(false), Given::spreads)?;
+                // One strategy replaces another.
+                if options.process().affinity.is_some() {
+                    set_node(&mut options, None);
+                }
+            }
+            "node" => set_node(&mut options, given.map(Given::text).transpose()?),
             "name" => options.name = given.map(Given::text).transpose()?,
             "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
             "deadline" => options.deadline = given.map_or(Ok(None), Given::timeout)?,
@@ -90,6 +98,13 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
         options.change_process(|process| process.max_calls = process.max_calls.max(1));
     }
     Ok(options)
+}
+
+fn set_node(options: &mut Options, node: Option<Box<str>>) {
+    options.node = node;
+    if options.process().affinity.is_some() {
+        options.change_process(|process| process.affinity = None);
+    }
 }
 
 pub fn resources(value: &Bound<'_, PyAny>) -> PyResult<Resources> {

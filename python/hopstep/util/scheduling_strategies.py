@@ -2,9 +2,10 @@
 
 
 class NodeAffinitySchedulingStrategy:
-    """The same as `node=node_id`: it runs there while that node lives, and elsewhere if it is lost.
+    """Runs a task on the node of this name.
 
-    With `soft`, a name that the cluster does not know means any node. Without, it is an error.
+    With `soft`, it runs elsewhere if that node is unknown or lost. Without, `get` then raises
+    `TaskUnschedulableError`.
     """
 
     def __init__(self, node_id: str, soft: bool) -> None:

@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 
 use super::{Stored, form};
 use crate::limits::{MAX_RETURNS, at_most};
-use crate::{self as live, JobId, PeerId, TaskId, Ticket};
+use crate::{self as live, Affinity, JobId, PeerId, TaskId, Ticket};
 
 #[derive(Serialize, Deserialize)]
 pub struct Options {
@@ -45,6 +45,9 @@ enum Field {
     Joins,
     /// From format 9.
     Labels(BTreeMap<String, String>),
+    /// From format 10.
+    SoftAffinity,
+    HardAffinity,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -71,13 +74,23 @@ pub struct ProcessOptions {
     env: BTreeMap<String, String>,
 }
 
-/// Its resources, trace context and labels are in `Rest`.
+/// Its resources, trace context, labels and affinity are in `Rest`.
 impl Stored for live::ProcessOptions {
     type Form = ProcessOptions;
 
     fn store(&self) -> ProcessOptions {
-        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _, labels: _, confined: _ } =
-            self.clone();
+        let Self {
+            shared,
+            memory,
+            max_calls,
+            env,
+            resources: _,
+            actor: _,
+            trace: _,
+            labels: _,
+            confined: _,
+            affinity: _,
+        } = self.clone();
         ProcessOptions { shared, memory, max_calls, env }
     }
 
@@ -124,12 +137,15 @@ impl Stored for live::Options {
                 + IS_ENGINEER * u8::from(tenant.is_engineer)
                 + TAPING * tenant.taping as u8,
         };
-        let live::ProcessOptions { resources, trace, labels, .. } = self.process().clone();
+        let live::ProcessOptions { resources, trace, labels, affinity, .. } = self.process().clone();
         let mut fields = Vec::from_iter((tenant.began_at > 0).then_some(Field::BeganAt(tenant.began_at)));
         fields.extend((!resources.is_empty()).then_some(Field::Resources(resources)));
         fields.extend((!trace.is_empty()).then_some(Field::Trace(trace)));
         fields.extend(tenant.joins.then_some(Field::Joins));
         fields.extend((!labels.is_empty()).then(|| Field::Labels(labels.to_map())));
+        fields.extend(
+            affinity.map(|it| if it == Affinity::Hard { Field::HardAffinity } else { Field::SoftAffinity }),
+        );
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
             (line, deadline) if !fields.is_empty() => Rest::Format8(added, line, deadline, fields),
             (None, None) => Rest::Format2(added),
@@ -152,13 +168,16 @@ impl Stored for live::Options {
             }
             Rest::Format8(added, line, deadline, fields) => (added, line, deadline, fields),
         };
-        let (mut began_at, mut resources, mut trace, mut joins, mut labels) = Default::default();
+        let (mut began_at, mut resources, mut trace, mut joins, mut labels, mut affinity) =
+            Default::default();
         for field in fields {
             match field {
                 Field::BeganAt(number) => began_at = number,
                 Field::Resources(wanted) => resources = wanted,
                 Field::Trace(headers) => trace = headers,
                 Field::Joins => joins = true,
+                Field::SoftAffinity => affinity = Some(Affinity::Soft),
+                Field::HardAffinity => affinity = Some(Affinity::Hard),
                 Field::Labels(all) => {
                     let pairs = all.iter().map(|(key, value)| (key.as_str(), value.as_str()));
                     labels = live::Labels::new(pairs).unwrap_or_default();
@@ -167,7 +186,7 @@ impl Stored for live::Options {
         }
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
         let process = process.map(|process| {
-            Box::new(live::ProcessOptions { resources, trace, labels, ..Stored::load(process) })
+            Box::new(live::ProcessOptions { resources, trace, labels, affinity, ..Stored::load(process) })
         });
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
         let taping = crate::tapes::Taping::from_bits(flags / TAPING);

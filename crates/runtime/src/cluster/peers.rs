@@ -87,6 +87,10 @@ impl Peers {
         self.absences.values().filter(move |it| now < it.until)
     }
 
+    pub fn may_return(&self, name: &str, now: Duration) -> bool {
+        self.absences.get(name).is_some_and(|it| now < it.until)
+    }
+
     /// The sizes that a saved job which began then may have counted on, and that their names now lack.
     pub fn sizes_lost_since(&self, began_at: u64) -> impl Iterator<Item = (&str, &FormerSize)> {
         let all =
@@ -176,7 +180,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
             is_draining: false,
             is_out_of_reach: false,
         };
-        peers.absences.remove(&member.name);
+        let is_back = peers.absences.remove(&member.name).is_some();
         peers.note_sizes(member);
         peers.equipped.extend((!member.resources.is_empty()).then_some(member.peer));
         // A debugger's own node has no slots either, and takes as little work.
@@ -184,6 +188,9 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         peers.live.entry(member.peer).or_insert(node).is_draining = member.slots == 0;
         if is_new && member.peer != rt.me {
             agent::node_joined(rt, member.peer);
+        }
+        if is_back && member.peer != rt.me {
+            owner::note_return_of(rt, &member.name);
         }
         if member.is_draining() && member.peer != rt.me {
             objects::turn_from_draining(rt, member.peer);

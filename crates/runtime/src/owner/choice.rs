@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::Leeway;
 use hopstep_protocol::{Failure, Member, PeerId, TaskId, Zone};
 
-use super::Owned;
+use super::{Owned, pins};
 use crate::agent::DebugTask;
 use crate::cluster::peers::{Absence, Node};
 use crate::cluster::{balance, cells};
@@ -39,6 +39,8 @@ pub struct Avoided {
     /// How many lacked the client's version of a package.
     unfit: u32,
     is_owed_retry: bool,
+    /// It has had no node for `JOIN_PATIENCE`.
+    pub(super) has_awaited_node: bool,
 }
 
 impl Avoided {
@@ -123,25 +125,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     if awaits_larger_node(rt, owned) {
         return Choice::Later;
     }
-    if let Some(name) = &options.node {
-        match rt.peers.named(name) {
-            // A saved job's earlier owner knew the name, which the cluster has since forgotten.
-            None if owned.attempt > 1 => {}
-            None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
-            // It may be this node that is cut off. A saved job cannot end without the voters, so it awaits their word.
-            Some(Some(node)) if rt.peers.live[&node].is_out_of_reach && is_saved && !rt.host.has_lease() => {
-                return Choice::Later;
-            }
-            Some(Some(node)) if !rt.peers.live[&node].keeps_pinned_tasks() => {}
-            Some(Some(node)) if !rt.peers.live[&node].has(&options.process().resources) => {
-                return Choice::Impossible(format!("node {name} does not have {}", in_words(options)));
-            }
-            Some(Some(node)) if fits(rt.peers.live[&node].slots) => return Choice::Node(node),
-            Some(Some(_)) => {
-                return Choice::Impossible(format!("node {name} has fewer than {cpus} slots"));
-            }
-            Some(None) => {}
-        }
+    if let Some(choice) = options.node.as_ref().and_then(|name| pins::choose(rt, owned, name)) {
+        return choice;
     }
     if !options.process().resources.is_empty() {
         return choose_by_resources(rt, owned);
@@ -306,7 +291,7 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
     }
 }
 
-fn in_words(options: &hopstep_protocol::Options) -> String {
+pub(super) fn in_words(options: &hopstep_protocol::Options) -> String {
     let each = options
         .process()
         .resources

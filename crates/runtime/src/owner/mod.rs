@@ -11,6 +11,7 @@ mod invariants;
 mod joins;
 mod large_arguments;
 mod large_results;
+mod pins;
 mod placement;
 mod retries;
 mod rushes;
@@ -40,6 +41,7 @@ pub use self::invariants::assert_invariants;
 pub use self::joins::{end_of_last, ends_of, hold_end, take_joining};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
+pub use self::pins::note_return_of;
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
 pub use self::retries::{
     has_stored_retry, inherit_retries, retries_lost_peer, take_heard_of_retry, take_retry, tell_later_owners,
@@ -68,6 +70,7 @@ pub struct Owner<A: Records> {
     unstored: retries::Unstored,
     rushes: rushes::Rushes,
     unfit: unfit::Unfit,
+    lapses: pins::Lapses,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,
     /// These go round a cell's near members, and round the rest.

@@ -5,7 +5,7 @@ use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
-use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks, unfit};
+use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, pins, tasks, unfit};
 use crate::agent::DebugTask;
 use crate::cluster::balance::{FULL, IDLE_BUT_SLOW};
 use crate::cluster::{balance, cells, outbox};
@@ -61,7 +61,8 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
                 continue;
             }
             let owned = &rt.owner.tasks[&task];
-            if !rt.owner.unfit.nodes(&owned.spec.call).is_empty() {
+            if !rt.owner.unfit.nodes(&owned.spec.call).is_empty() || pins::holds(rt, &owned.spec.call.options)
+            {
                 queue.pop();
                 rt.owner.unblock(task);
                 continue;
@@ -155,10 +156,11 @@ pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
     if unfit::stays_parked(rt, task) {
         return;
     }
-    let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };
-    match choice::choose(rt, owned) {
+    owned.avoided.get_or_insert_default().has_awaited_node = true;
+    match choice::choose(rt, &rt.owner.tasks[&task]) {
         Choice::Impossible(why) => tasks::fail(rt, task, Outcome::Failed(Failure::Refused, why)),
         Choice::Node(_) | Choice::Any | Choice::Later => rt.owner.unblocked.push_back(task),
     }
@@ -304,6 +306,7 @@ pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let Some(leeway) = rt.owner.tasks.get(&task).map(|owned| choice::leeway(rt, owned, node)) else { return };
     let left = deadlines::time_left(rt, task);
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    let is_pinned = owned.spec.call.options.node.is_some();
     owned.state = OwnedState::Sent(node);
     owned.avoided.iter_mut().for_each(|avoided| avoided.note_sent());
     let mut run = Run {
@@ -335,6 +338,9 @@ pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     }
     run.loans = lent.into_iter().flat_map(|id| objects::lend_to_child(rt, node, launcher, id)).collect();
     backups::watch_executors(rt);
+    if is_pinned {
+        pins::tell_of_lapse(rt, task, node);
+    }
     if run.spec.call.options.life().is_some() {
         crate::actors::note_sent(rt, task, node);
     }

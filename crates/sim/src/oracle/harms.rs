@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::{PeerId, TaskId};
 
+use super::timers::LATENESS;
 use super::{DEADLINE, Oracle};
 use crate::plan::ScriptId;
 use crate::world::TICK;
@@ -61,6 +62,7 @@ pub struct Harms {
     /// Whom each peer has asked for code.
     suppliers: BTreeMap<PeerId, Peers>,
     names: BTreeMap<PeerId, String>,
+    births: BTreeMap<PeerId, Duration>,
     /// When a task of each script last failed for good.
     pub(super) gave_up: BTreeMap<ScriptId, Duration>,
     /// The scripts of which an attempt has ended for a lost ref.
@@ -75,6 +77,16 @@ impl Oracle {
 
     pub fn note_node(&mut self, peer: PeerId, name: &str) {
         self.harms.names.insert(peer, name.into());
+        self.harms.births.insert(peer, self.now);
+    }
+
+    /// Whether the node that the script names had been evicted by then, and was not yet known to be back.
+    pub(super) fn names_lost_node(&self, script: ScriptId, at: Duration) -> bool {
+        let pin = self.plan.scripts[script].options.node.as_deref();
+        let lives = || self.harms.names.iter().filter(|(_, name)| pin == Some(name)).map(|(peer, _)| peer);
+        let is_over = |life: &PeerId| self.evicted.contains(life) && self.severed[life] <= at;
+        let is_news = |life: &PeerId| at < self.harms.births[life] + LATENESS;
+        lives().any(is_over) && lives().all(|life| is_over(life) || is_news(life))
     }
 
     pub(super) fn note_host(&mut self, script: ScriptId, peer: PeerId) {

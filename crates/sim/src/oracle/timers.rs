@@ -227,7 +227,10 @@ impl Oracle {
         let since = rivals.map(|it| it.at).fold(since, Ord::min);
         let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]), since);
         let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
-        cost > lead / 2 || self.evicted.contains(&self.runs[run].peer)
+        // A task waits for the lost node that it names, with no debugger too.
+        cost > lead / 2
+            || self.evicted.contains(&self.runs[run].peer)
+            || self.names_lost_node(fast, launch.at)
     }
 
     /// The result takes longer than the timeout. Only a stall of the waiter can give it the time to come.

@@ -15,6 +15,7 @@ mod cut_off_owners;
 mod executor;
 mod intake;
 mod landings;
+mod lapses;
 mod last_word;
 mod later_owners;
 mod lent_refs;
