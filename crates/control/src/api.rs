@@ -166,6 +166,13 @@ pub enum Error {
     )]
     LeftBehind { address: String, path: PathBuf },
     #[error(
+        "cannot join: the voters have gone on from disks that were rolled back, and the store in {} may hold the only \
+         copy of some results. To have those, stop every node, and start only those with the later disks. To join \
+         without them, give this node another data folder",
+        .0.display()
+    )]
+    Forked(PathBuf),
+    #[error(
         "a restored folder starts a new cluster, but another node is in one or is starting one: stop the others, and \
          give them empty data folders"
     )]

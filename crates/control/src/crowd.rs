@@ -135,6 +135,8 @@ impl Crowd {
                     Purpose::Join(Box::new(Joiner {
                         member: me.clone(),
                         log: None,
+                        branch: Default::default(),
+                        is_voter: false,
                         store: None,
                         may_follow: false,
                         is_directed: true,

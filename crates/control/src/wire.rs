@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Restores, StoreId, Vote, Work, size_of};
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
-use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
+use crate::store::{Branch, ClusterId, Lineage, Pending, Seal, blocking};
 use crate::{BackupPiece, BackupPlace, Wait};
 
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
@@ -75,6 +75,9 @@ pub struct Joiner {
     pub member: Member,
     /// The end of its store's log.
     pub log: Option<LogId>,
+    pub branch: Branch,
+    /// By its store's own log.
+    pub is_voter: bool,
     /// Of its store, if that is sealed.
     pub store: Option<StoreId>,
     /// It has no floor, and so may still join a cluster that was restarted from its own.
@@ -93,8 +96,8 @@ pub enum Service {
     Reports,
     /// To the leader, which answers with a `Floor`.
     Floor { peer: PeerId, store: Option<StoreId> },
-    /// For that store, and no other of its name.
-    Raft(StoreId),
+    /// For that store, and no other of its name, from a replica on that branch.
+    Raft(StoreId, Branch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +116,8 @@ pub enum Welcome {
     OtherCluster,
     /// This cluster was restarted from the joiner's, without the last entries of the joiner's store.
     LeftBehind,
+    /// The same, but its voters had been rolled back, and no operator has given those entries up.
+    Forked,
     /// What has to be mended first.
     NotYet(String),
     /// Others are ahead of it. Another `Welcome` follows within about this time.
@@ -132,13 +137,21 @@ pub struct Original {
 }
 
 /// How far the group is known to have got. A node takes no part in Raft until it has one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
     pub cluster: Lineage,
+    pub branch: Branch,
     /// The node follows no leader older than this, whatever it has forgotten.
     pub vote: Vote,
     /// It votes for no candidate whose log is older than this, itself included.
     pub log: Option<LogId>,
+}
+
+impl Floor {
+    /// For the founder of a group.
+    pub fn first(cluster: Lineage, founder: RaftNodeId) -> Self {
+        Self { cluster, branch: Branch::default(), vote: Vote::new(0, founder), log: None }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,6 +161,8 @@ pub struct ReplicaStatus {
     pub never_votes: bool,
     pub cluster: Option<ClusterId>,
     pub disk: Option<Disk>,
+    /// How often this life has closed its store.
+    pub opening: u64,
     /// The clusters that its own was restarted from.
     pub origins: Vec<ClusterId>,
     pub has_been_member: bool,
@@ -184,12 +199,15 @@ impl ReplicaStatus {
 pub struct Disk {
     pub id: StoreId,
     pub cluster: Lineage,
+    pub branch: Branch,
     pub vote: Option<Vote>,
     pub log: Option<LogId>,
     pub raft_membership: RaftMembership,
     pub seal: Seal,
     /// If it counts as a copy, that may be because it came from a backup.
     pub may_be_restored: bool,
+    /// Raft has it, so its log may grow at any moment.
+    pub is_in_use: bool,
     /// It has had a leader's floor since it was opened.
     pub is_running: bool,
     /// It is known to hold all that its voter has acknowledged, so it was not rolled back.

@@ -175,7 +175,7 @@ async fn keep_asking(
                     // An interim group's store is first opened once this life is in it.
                     && let opening = roster.group().map_or(opening, |_| 0)
                     && !life.has_joined()
-                    && supervisor.set_floor(life, opening, *floor, Source::Leader) =>
+                    && supervisor.set_floor(life, opening, (*floor).clone(), Source::Leader) =>
             {
                 life.enter(supervisor);
                 life.note_leader(floor.vote);
@@ -192,6 +192,7 @@ async fn keep_asking(
             Ok((Welcome::LeftBehind, _)) => {
                 Some(Error::LeftBehind { address: address.clone(), path: life.path("") })
             }
+            Ok((Welcome::Forked, _)) => Some(Error::Forked(life.path(""))),
             Ok((Welcome::NotYet(why), _)) => {
                 if !std::mem::replace(&mut has_explained, true) {
                     tracing::warn!("{why}");
@@ -224,6 +225,8 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<(W
         let joiner = Joiner {
             member: life.config.me.clone(),
             log: disk.as_ref().and_then(|disk| disk.log),
+            branch: disk.as_ref().map(|disk| disk.branch.clone()).unwrap_or_default(),
+            is_voter: disk.as_ref().is_some_and(|disk| disk.votes_as(life.raft_node)),
             store: life.supervisor.store_id(),
             may_follow: life.supervisor.floor().is_none(),
             is_directed: is_named(life, contact) || disk.is_some_and(|disk| disk.seal == Seal::Copied),

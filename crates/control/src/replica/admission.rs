@@ -43,7 +43,8 @@ impl Replica {
         connection: &mut Connection,
         place: &mut Option<Place>,
     ) -> io::Result<Welcome> {
-        let (Joiner { member, log, store, may_follow, is_directed }, cluster) = (joiner, self.store.cluster);
+        let Joiner { member, log, branch, is_voter, store, may_follow, is_directed } = joiner;
+        let cluster = self.store.cluster;
         // This may be a trial of a backup, at an address that the original's nodes only remember.
         let is_listed = self.life.config.join.contains(&member.address)
             || self.life.invited.lock().contains(&member.peer);
@@ -52,6 +53,9 @@ impl Replica {
             Some(from) if !may_follow || !cluster.succeeds(from, None) => return Ok(Welcome::OtherCluster),
             Some(from) if !cluster.succeeds(from, log) => return Ok(Welcome::LeftBehind),
             _ => {}
+        }
+        if is_voter && !self.is_interim() && !self.store.branch.admits(&branch, log) {
+            return Ok(Welcome::Forked);
         }
         self.take_over().await?;
         self.until_witness_was_tried().await;
@@ -139,6 +143,6 @@ impl Replica {
 
     fn floor_at(&self, log: LogId) -> Floor {
         let vote = Vote { leader_id: log.leader_id, committed: true };
-        Floor { cluster: self.store.cluster, vote, log: Some(log) }
+        Floor { cluster: self.store.cluster, branch: self.store.branch.clone(), vote, log: Some(log) }
     }
 }

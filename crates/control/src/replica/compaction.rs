@@ -124,6 +124,10 @@ impl Replica {
         let retention_ms = self.life.config.retention.as_millis().try_into().unwrap_or(u64::MAX);
         loop {
             sleep(SWEEP_EVERY).await;
+            // Nobody can read a result meanwhile, so that time does not count against it.
+            if self.store.machine.roster().witness_wait.is_some() {
+                continue;
+            }
             let Ok(now_ms) = self.wind_clock().await else { continue };
             let mut is_due = self.store.machine.has_ownerless_jobs();
             loop {

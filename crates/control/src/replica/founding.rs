@@ -62,7 +62,12 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
         }
     }
     let vote = Vote::new(last.leader_id.term + 1, life.raft_node);
-    let floor = Floor { cluster: store.cluster.restarted_at(last), vote, log: Some(last) };
+    let floor = Floor {
+        cluster: store.cluster.restarted_at(last),
+        branch: store.branch.clone(),
+        vote,
+        log: Some(last),
+    };
     life.supervisor.set_floor(life, life.supervisor.opening(), floor, Source::Alone);
     Ok(())
 }

@@ -9,7 +9,7 @@ use super::recovery::ask_leader_for_floors;
 use super::supervisor::{Source, Supervisor, hold_post};
 use super::verdict::FEWEST_COPIES;
 use crate::Wait;
-use crate::command::{Command, Vote};
+use crate::command::Command;
 use crate::interim::{Handover, Interim, InterimChange};
 use crate::life::Life;
 use crate::roster::voters_for;
@@ -40,7 +40,7 @@ pub(super) async fn found_interim(life: &Arc<Life>, wait: Wait) -> io::Result<()
     };
     let supervisor = Arc::new(Supervisor::new(Some(interim.id)));
     supervisor.set_first_command(Command::TakeOver(handover.into(), Some(interim.into())));
-    let floor = Floor { cluster: store.cluster, vote: Vote::new(0, life.raft_node), log: None };
+    let floor = Floor::first(store.cluster, life.raft_node);
     if supervisor.set_floor(life, 0, floor, Source::Alone) {
         run_interim(life, supervisor, true);
     }

@@ -11,6 +11,7 @@ mod election;
 mod eviction;
 mod feed;
 mod forgetting;
+mod forks;
 mod founding;
 mod given_up;
 mod health;
@@ -112,8 +113,8 @@ impl Replica {
             Service::Floor { peer, store } => {
                 self.until_stopped(Box::pin(self.give_floor(peer, store, connection))).await
             }
-            Service::Raft(store) if !self.answers_to(store) => Ok(()),
-            Service::Raft(_) => self.until_stopped(Box::pin(self.answer_raft(connection))).await,
+            Service::Raft(store, branch) if !self.hears(&branch) || !self.answers_to(store) => Ok(()),
+            Service::Raft(..) => self.until_stopped(Box::pin(self.answer_raft(connection))).await,
         }
     }
 

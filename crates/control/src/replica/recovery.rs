@@ -13,6 +13,7 @@ use openraft::LogIdOptionExt;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::forks::unseal_forked;
 use super::interim::found_interim;
 use super::store_ids::unseal_replaced;
 use super::supervisor::{Source, Supervisor};
@@ -56,18 +57,20 @@ pub(super) async fn ask_leader_for_floors(life: &Arc<Life>, supervisor: &Supervi
         let opening = supervisor.until_floor_is_wanted().await;
         let is_member = |roster: &Roster| roster.version > 0 && roster.group() == supervisor.group;
         drop(life.roster.subscribe().wait_for(is_member).await);
-        let asking = async {
-            let leader = life.leader_id().ok_or(io::ErrorKind::NotConnected)?;
-            life.dial_replica(leader, supervisor.floor_service(life)).await?.recv().await
-        };
         // Joining brings one.
         if !supervisor.has_leaders_floor()
-            && let Ok(floor) = within(FLOOR_WITHIN, asking).await
+            && let Ok(floor) = ask_leader_for_floor(life, supervisor).await
         {
             supervisor.set_floor(life, opening, floor, Source::Leader);
         }
         backoff.pause().await;
     }
+}
+
+pub(super) async fn ask_leader_for_floor(life: &Arc<Life>, supervisor: &Supervisor) -> io::Result<Floor> {
+    let leader = life.leader_id().ok_or(io::ErrorKind::NotConnected)?;
+    let asking = async { life.dial_replica(leader, supervisor.floor_service(life)).await?.recv().await };
+    within(FLOOR_WITHIN, asking).await
 }
 
 /// Runs while this node has a store and is out of touch with a leader.
@@ -106,6 +109,7 @@ async fn recover(life: &Arc<Life>) {
             connections.push((address, connection));
             answers.insert(address.clone(), status);
         }
+        unseal_forked(&mut answers, disk);
         unseal_replaced(&mut answers, disk.cluster.id);
         connections.retain(|(address, _)| answers[*address].is_sealed_in(disk.cluster.id));
         for (address, _) in &connections {
@@ -127,7 +131,14 @@ async fn recover(life: &Arc<Life>) {
         if life.lease.is_held() {
             interim_after = INTERIM_AFTER;
         }
-        let kind = (std::mem::discriminant(&verdict), needs_interim);
+        // A branch begins only from logs that stand still. A replica that is told of another stops, and answers anew.
+        let must_stop = |address: &String| {
+            let Verdict::CarryOn { floor, .. } = &verdict else { return false };
+            answers[address].disk.as_ref().is_some_and(|it| it.is_in_use && it.branch.id != floor.branch.id)
+        };
+        let must_stop_some = connections.iter().any(|(address, _)| must_stop(address));
+        connections.retain(|(address, _)| !must_stop_some || must_stop(address));
+        let kind = (std::mem::discriminant(&verdict), needs_interim, must_stop_some);
         since = since.filter(|(before, _)| *before == kind).or(Some((kind, Instant::now())));
         let lasted = since.map_or(Duration::ZERO, |(_, since): (_, Instant)| since.elapsed());
         match &mut verdict {
@@ -140,17 +151,17 @@ async fn recover(life: &Arc<Life>) {
         }
         match verdict {
             Verdict::CarryOn { floor, patience } if lasted >= patience => {
-                let handover = end_interim(life, &answers, floor).await;
+                let handover = if must_stop_some { None } else { end_interim(life, &answers, &floor).await };
                 for (_, mut connection) in connections {
                     // One that misses it gets the next round's.
-                    let _ = within(ANSWER_WITHIN, connection.send((floor, handover.clone()))).await;
+                    let _ = within(ANSWER_WITHIN, connection.send((floor.clone(), handover.clone()))).await;
                 }
             }
             Verdict::Restart { floor, patience, why, source } if lasted >= patience => {
                 if life.group().is_some() && life.supervisor.floor().is_some() {
                     // Its replica is running. Its next life finds the token in the interim group.
                     life.end();
-                } else if take_floor(life, opening, floor, end_interim(life, &answers, floor).await, source) {
+                } else if take_floor(life, opening, floor.clone(), end_interim(life, &answers, &floor).await, source) {
                     let listed = life.config.join.iter().filter_map(|address| answers.get(address));
                     *life.invited.lock() = listed.map(|status| status.peer).collect();
                     tracing::warn!("the control group starts again from this node's store: {why}. {MOVE_OLD_FOLDERS}");
@@ -224,7 +235,7 @@ async fn begin_interim(life: &Arc<Life>, wait: Wait) {
 async fn end_interim(
     life: &Arc<Life>,
     answers: &BTreeMap<String, ReplicaStatus>,
-    floor: Floor,
+    floor: &Floor,
 ) -> Option<Handover> {
     let members = answers.iter().filter(|(_, it)| it.interim.is_some() && it.cluster == life.cluster());
     // The answers of nodes with stores are the freshest.
@@ -266,6 +277,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
         origins: life.lineage().into_iter().filter(|id| Some(*id) != life.cluster()).collect(),
         salt: if disk.is_some() && !life.has_real_lease() { life.notes.salt() } else { 0 },
         disk,
+        opening: life.supervisor.opening(),
         has_been_member: life.known.is_some(),
         may_found: life.supervisor.is_founding(),
         seen: life.seen(),

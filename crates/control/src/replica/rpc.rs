@@ -20,7 +20,7 @@ use super::chunks::{self, CHUNK_WITHIN};
 use crate::command::{LogId, RaftNode, RaftNodeId, Types, Vote, size_of};
 use crate::interim::GroupId;
 use crate::life::Life;
-use crate::store::{Image, Machine, blocking};
+use crate::store::{Branch, Image, Machine, blocking};
 use crate::wire::{Connection, Purpose, Service, within};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -120,6 +120,7 @@ impl Replica {
 pub struct Dialer {
     pub life: Arc<Life>,
     pub group: GroupId,
+    pub branch: Branch,
     pub machine: Machine,
 }
 
@@ -152,9 +153,10 @@ impl Caller {
         if let Some(connection) = self.connection.take() {
             return Ok(connection);
         }
-        let Dialer { life, group, machine } = &self.dialer;
+        let Dialer { life, group, branch, machine } = &self.dialer;
         let address = life.address_in(&machine.roster(), &self.raft_node);
-        let purpose = Purpose::Replica(*group, self.target, Service::Raft(self.raft_node.store));
+        let purpose =
+            Purpose::Replica(*group, self.target, Service::Raft(self.raft_node.store, branch.clone()));
         within(ANSWER_WITHIN, life.dial(&address, purpose)).await
     }
 

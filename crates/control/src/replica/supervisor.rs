@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{LogIdOptionExt, Raft, SnapshotPolicy, StorageHelper};
@@ -29,6 +30,8 @@ use crate::witness::{Era, WitnessChange};
 use crate::{Error, Event, STORE, boot_time};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
+/// A replica that stops only to begin a new branch counts for this long as one that never stopped.
+const RUNS_ON_FOR: Duration = Duration::from_secs(15);
 const CHECK_SEAL_EVERY: Duration = Duration::from_secs(1);
 
 /// A follower stands for election after 0.9 to 1.2 s of silence: the longer timeout, and then a random one.
@@ -80,10 +83,12 @@ pub enum Source {
 }
 
 /// A floor covers what was acknowledged before it was asked for, so it serves one opening of the store.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Opening {
     number: u64,
     floor: Option<(Floor, Source)>,
+    /// The voters are on another branch than that floor's.
+    is_outdated: bool,
 }
 
 impl Opening {
@@ -102,6 +107,8 @@ pub struct Supervisor {
     opening: watch::Sender<Opening>,
     /// Of the last sealed store that this life has had. One that is made after that has failed takes its id.
     store_id: Mutex<Option<StoreId>>,
+    /// By `boot_time`.
+    runs_on_until: Mutex<Duration>,
     pub(super) detector: Detector,
 }
 
@@ -144,7 +151,7 @@ impl Supervisor {
             if let Some(replica) = self.replica() {
                 return Ok(replica);
             }
-            if matches!(service, Service::Raft(_)) && matches!(*changes.borrow(), State::Empty) {
+            if matches!(service, Service::Raft(..)) && matches!(*changes.borrow(), State::Empty) {
                 self.state.send_replace(State::Called);
             }
             changes.changed().await.map_err(io::Error::other)?;
@@ -161,13 +168,15 @@ impl Supervisor {
 
     /// What the store holds, or `None` if there is none that works.
     pub fn disk(&self) -> io::Result<Option<Disk>> {
+        let runs_on = boot_time() < *self.runs_on_until.lock();
         match self.state.borrow().clone() {
             State::Unread => Err(io::ErrorKind::WouldBlock.into()),
             State::Empty | State::Founding | State::Called | State::Failed(_) => Ok(None),
-            State::Waiting(waiting) => Ok(Some(waiting.0)),
+            State::Waiting(waiting) => Ok(Some(Disk { is_running: runs_on, ..waiting.0 })),
             State::Running(replica) => Ok(Some(Disk {
                 id: replica.store.id(),
                 cluster: replica.store.cluster,
+                branch: replica.store.branch.clone(),
                 vote: replica.store.log.vote(),
                 log: replica.last_log(),
                 raft_membership: (*replica.raft_membership()).clone(),
@@ -181,7 +190,8 @@ impl Supervisor {
                     true => replica.store.machine.roster().former_voters.clone(),
                     false => BTreeMap::new(),
                 },
-                is_running: self.has_leaders_floor() && !replica.has_slept(),
+                is_in_use: true,
+                is_running: (runs_on || self.has_leaders_floor()) && !replica.has_slept(),
             })),
         }
     }
@@ -205,7 +215,7 @@ impl Supervisor {
     }
 
     pub fn floor(&self) -> Option<Floor> {
-        self.opening.borrow().floor.map(|(floor, _)| floor)
+        self.opening.borrow().floor.clone().map(|(floor, _)| floor)
     }
 
     pub(super) fn has_leaders_floor(&self) -> bool {
@@ -230,7 +240,7 @@ impl Supervisor {
 
     /// `opening` is as of when the floor was asked for. False if the floor cannot serve this one.
     pub fn set_floor(&self, life: &Life, opening: u64, floor: Floor, source: Source) -> bool {
-        let now = *self.opening.borrow();
+        let now = self.opening.borrow().clone();
         let fits = match source {
             _ if life.cluster() == Some(floor.cluster.id) => true,
             Source::Peers => false,
@@ -239,9 +249,15 @@ impl Supervisor {
                 is_free && now.floor.is_none() && life.supervisor.floor().is_none()
             }
         };
-        let is_settled = now.has_leaders_floor()
-            || (source == Source::Peers && matches!(now.floor, Some((_, Source::Alone | Source::Token))));
-        if fits && now.number == opening && !is_settled {
+        let is_own = source == Source::Peers && matches!(now.floor, Some((_, Source::Alone | Source::Token)));
+        if now.floor.as_ref().is_some_and(|(held, _)| held.branch.id != floor.branch.id) {
+            let is_stale = is_own || (source == Source::Peers && life.has_real_lease());
+            if fits && now.number == opening && !is_stale {
+                self.outdate();
+            }
+            return false;
+        }
+        if fits && now.number == opening && !now.has_leaders_floor() && !is_own {
             life.set_cluster(floor.cluster.id);
             self.opening.send_modify(|opening| opening.floor = Some((floor, source)));
         }
@@ -265,8 +281,14 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Has the replica stop, and its store be opened again.
+    pub(super) fn outdate(&self) {
+        self.opening.send_modify(|opening| opening.is_outdated = true);
+    }
+
     fn forget_floor(&self) {
-        self.opening.send_modify(|opening| *opening = Opening { number: opening.number + 1, floor: None });
+        self.opening
+            .send_modify(|opening| *opening = Opening { number: opening.number + 1, ..Opening::default() });
     }
 
     /// Lets go of the store, which a replica's own references would otherwise keep open.
@@ -284,7 +306,7 @@ pub async fn hold_post(
     let path = life.path(STORE);
     if founds && supervisor.floor().is_none() {
         let cluster = store.as_ref().map_or(Lineage::first(rand::random()), |store| store.cluster);
-        let floor = Floor { cluster, vote: Vote::new(0, life.raft_node), log: None };
+        let floor = Floor::first(cluster, life.raft_node);
         supervisor.set_floor(&life, supervisor.opening(), floor, Source::Alone);
     }
     loop {
@@ -298,6 +320,25 @@ pub async fn hold_post(
                 );
                 supervisor.vacate();
                 tokio::time::sleep(REOPEN_AFTER).await;
+            }
+            Ok(Ending::Outdated) => {
+                supervisor.vacate();
+                tokio::time::sleep(REOPEN_AFTER).await;
+            }
+            Ok(Ending::Forked { was_voter: true }) => {
+                return life.tell(Event::Failed(Error::Forked(life.path(""))));
+            }
+            Ok(Ending::Forked { was_voter: false }) => {
+                supervisor.vacate();
+                let folder = path.clone();
+                match blocking(move || Ok(Store::set_aside(&folder, "forked")?)).await {
+                    Ok(aside) => tracing::warn!(
+                        "the store is now in {}, as it has entries that the voters lack. It had no vote, so none was \
+                         confirmed unless their disks were rolled back",
+                        aside.display()
+                    ),
+                    Err(why) => return life.tell(Event::Failed(Error::Store { path, why })),
+                }
             }
             Err(why) if founds && supervisor.group.is_some() && life.group() != supervisor.group => {
                 tracing::error!("tasks wait too, as the interim group's store has failed: {why}");
@@ -319,6 +360,11 @@ pub async fn hold_post(
 enum Ending {
     Dismissed,
     Overslept,
+    Outdated,
+    /// The leader's branch does not admit the store.
+    Forked {
+        was_voter: bool,
+    },
 }
 
 /// Runs a replica on one opening of its store. It fails if the disk does.
@@ -335,11 +381,11 @@ async fn serve_term(
         }
         store => store,
     };
-    let (mut log, mut is_intact) = (None, false);
+    let (mut log, mut is_intact, mut was_voter) = (None, false, false);
     if let Some(store) = &store {
         unseal_if_given_up(life, store).await;
         let disk = read_disk(life, store.clone()).await?;
-        (log, is_intact) = (disk.log, disk.is_intact);
+        (log, is_intact, was_voter) = (disk.log, disk.is_intact, disk.votes_as(life.raft_node));
         if disk.seal == Seal::Whole {
             supervisor.store_id.lock().replace(disk.id);
         }
@@ -352,6 +398,13 @@ async fn serve_term(
         drop(supervisor.state.subscribe().wait_for(|state| matches!(state, State::Called)).await);
     }
     let (floor, source) = until_floor(life, supervisor, store.as_ref()).await?;
+    let is_foreign = |id| id != floor.cluster.id && !floor.cluster.succeeds(id, log);
+    if store.as_ref().is_some_and(|store| is_foreign(store.cluster.id)) {
+        return Err(io::Error::other("it belongs to another cluster"));
+    }
+    if store.as_ref().is_some_and(|store| !floor.branch.admits(&store.branch, log)) {
+        return Ok(if source == Source::Leader { Ending::Forked { was_voter } } else { Ending::Outdated });
+    }
     let (folder, is_new) = (life.path(STORE), store.is_none());
     let mut store = match store {
         Some(store) => store,
@@ -368,13 +421,11 @@ async fn serve_term(
     if supervisor.group.is_none() {
         forget_drain(life).await?;
         life.notes.spend_tokens()?;
-        store.log.note_in(life.notes.clone(), floor.cluster.id, log.max(owed))?;
+        store.log.note_in(life.notes.clone(), (floor.cluster.id, floor.branch.id), log.max(owed))?;
     }
+    store.move_to(&floor.branch).await?;
     match source {
         _ if store.cluster.id == floor.cluster.id => {}
-        _ if !floor.cluster.succeeds(store.cluster.id, log) => {
-            return Err(io::Error::other("it belongs to another cluster"));
-        }
         Source::Alone | Source::Token => {
             let old = store.cluster.id;
             let first =
@@ -396,6 +447,7 @@ async fn serve_term(
     let timing = async move { tokio::join!(timed.detector.keep_time(), timed.detector.time_doors(doors)) };
     clock.spawn_on(timing, &replica.beat_thread);
     let duties = async { tokio::join!(replica.lead(), replica.compact(), replica.look_for_witness()).0 };
+    let mut openings = supervisor.watch_opening();
     let ending = tokio::select! {
         // Only the first says why Raft has stopped.
         biased;
@@ -408,8 +460,12 @@ async fn serve_term(
         () = duties => Ok(Ending::Dismissed),
         () = replica.until_overslept(), if !replica.is_interim() => Ok(Ending::Overslept),
         Err(why) = replica.stand_when_eligible() => Err(why),
-        () = replica.dismissed(!is_new) => Ok(Ending::Dismissed),
+        _ = openings.wait_for(|it| it.is_outdated).map(drop) => Ok(Ending::Outdated),
+        dismissal = replica.dismissed(!is_new) => dismissal.map(|()| Ending::Dismissed),
     };
+    if matches!(ending, Ok(Ending::Outdated)) && supervisor.has_leaders_floor() && !replica.has_slept() {
+        *supervisor.runs_on_until.lock() = boot_time() + RUNS_ON_FOR;
+    }
     replica.stop().await?;
     if !matches!(ending, Ok(Ending::Dismissed)) || supervisor.group.is_some() {
         return ending;
@@ -433,7 +489,7 @@ async fn until_floor(
     };
     tokio::select! {
         opening = openings.wait_for(|opening| opening.floor.is_some()) => {
-            Ok(opening.ok().and_then(|it| it.floor).ok_or(io::ErrorKind::BrokenPipe)?)
+            Ok(opening.ok().and_then(|it| it.floor.clone()).ok_or(io::ErrorKind::BrokenPipe)?)
         }
         failure = giving_up => failure,
     }
@@ -441,7 +497,7 @@ async fn until_floor(
 
 async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
     let (id, seal, may_be_restored) = (store.id(), store.seal_state(), store.may_be_restored().await?);
-    let Store { cluster, mut log, mut machine, .. } = store.clone();
+    let Store { cluster, branch, mut log, mut machine, .. } = store.clone();
     let state = log.get_log_state().await?;
     if state.last_purged_log_id > machine.applied() {
         return Err(io::Error::other(
@@ -452,7 +508,7 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         StorageHelper::new(&mut log, &mut machine).get_membership().await.map_err(io::Error::other)?;
     let (last, raft_membership) =
         (state.last_log_id.max(machine.applied()), (**raft_nodes.effective()).clone());
-    let (vote, noted) = (log.vote(), life.notes.synced(cluster.id));
+    let (vote, noted) = (log.vote(), life.notes.synced(cluster.id).map(|(_, noted)| noted));
     Ok(Disk {
         id,
         cluster,
@@ -461,8 +517,10 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         raft_membership,
         seal,
         may_be_restored,
+        is_in_use: false,
         is_running: false,
-        is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
+        is_intact: seal == Seal::Whole && life.notes.vouch_for((cluster.id, branch.id), last),
+        branch,
         is_behind: last < noted || last.index() < grew_at(life, cluster.id).await?,
         is_drained: was_drained(life).await?,
         noted,
@@ -485,7 +543,12 @@ async fn start(
     }
     let may_stand = store.log.get_log_state().await?.last_log_id >= floor.log;
     let config = raft_config(may_stand).validate().map_err(io::Error::other)?;
-    let dialer = Dialer { life: life.clone(), group: supervisor.group, machine: store.machine.clone() };
+    let dialer = Dialer {
+        life: life.clone(),
+        group: supervisor.group,
+        branch: store.branch.clone(),
+        machine: store.machine.clone(),
+    };
     let raft = Raft::new(life.raft_node, config.into(), dialer, store.log.clone(), store.machine.clone());
     let raft = raft.await.map_err(io::Error::other)?;
     if founds {
@@ -520,22 +583,6 @@ async fn start(
 }
 
 impl Replica {
-    /// Ends when the roster has dropped this replica, and a whole set of voters holds all that it held.
-    /// Raft tells a new learner before the roster does.
-    async fn dismissed(&self, mut was_replica: bool) {
-        let mut changes = self.life.roster.subscribe();
-        let gone = changes.wait_for(|roster| {
-            if roster.group() != self.supervisor.group {
-                return false;
-            }
-            let is_replica = roster.raft_membership.get_node(&self.life.raft_node).is_some();
-            was_replica |= is_replica;
-            let is_current = roster.raft_membership.log_id() >= self.raft_membership().log_id();
-            roster.version > 0 && was_replica && !is_replica && is_current && roster.is_complete()
-        });
-        drop(gone.await);
-    }
-
     /// From when it has caught up.
     async fn keep_sealed(&self) -> io::Result<()> {
         let mut changes = self.raft.metrics();

@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use hopstep_protocol::BlobId;
 use openraft::LogIdOptionExt;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::predecessor::CALL_EVERY;
 use super::supervisor::Source;
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
-use crate::store::{Lineage, Seal};
+use crate::store::{Branch, Lineage, Seal};
 use crate::wire::{Disk, Floor, ReplicaStatus};
 use crate::{DRAINED_FILE, MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_FILE, Wait};
 
@@ -132,7 +133,8 @@ impl Answers<'_> {
                 };
                 let term = self.newest_vote().leader_id.term.max(last.leader_id.term) + 1;
                 let vote = Vote::new(term, raft_id_of(&holder.name));
-                let floor = Floor { cluster, vote, log: newest.log };
+                let branch = newest.branch.after(newest.log, rand::random());
+                let floor = Floor { cluster, branch, vote, log: newest.log };
                 Verdict::Restart { floor, patience: PATIENCE, why, source }
             }
             _ => Verdict::NotMine,
@@ -164,11 +166,16 @@ impl Answers<'_> {
         if !self.awaited_besides_voters(newest).is_empty() || self.is_rolled_back(newest) {
             return None;
         }
+        // The voters have gone on from another branch. Their leader will tell this node so.
+        if self.forked().any(|it| it.has_lease) && !self.has_intact_majority(newest) {
+            return None;
+        }
         let have_all_answered = self.missing_voters(newest).is_empty() && self.ahead_of(newest).is_none();
         // A disk from when there were fewer voters must not settle it alone.
         let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
         let patience = if have_all_answered && is_everybody { LISTENS_FOR } else { PATIENCE };
-        let floor = Floor { cluster: newest.cluster, vote: self.newest_vote(), log: newest.log };
+        let branch = self.intact_branch(newest).cloned().unwrap_or_else(|| self.new_branch(newest));
+        let floor = Floor { cluster: newest.cluster, branch, vote: self.newest_vote(), log: newest.log };
         (have_all_answered || self.has_run_on(newest)).then_some(Verdict::CarryOn { floor, patience })
     }
 
@@ -179,7 +186,28 @@ impl Answers<'_> {
     }
 
     fn has_intact_majority(&self, newest: &Disk) -> bool {
-        is_majority(&newest.raft_membership, |voter| self.sealed_of(voter).any(|disk| disk.is_intact))
+        self.intact_branch(newest).is_some()
+    }
+
+    /// One on which a majority holds all that it has acknowledged, as Raft assumes.
+    fn intact_branch(&self, newest: &Disk) -> Option<&Branch> {
+        self.branches_for(newest).find(|branch| {
+            let is_intact = |disk: &Disk| disk.is_intact && disk.branch.id == branch.id;
+            is_majority(&newest.raft_membership, |voter| self.sealed_of(voter).any(is_intact))
+        })
+    }
+
+    /// Every node that asks gets the same, until a voter opens its store again, and so may have been rolled back.
+    fn new_branch(&self, newest: &Disk) -> Branch {
+        let voters = self.disks().filter(|(it, _)| newest.votes_as(raft_id_of(&it.name)));
+        let openings = BTreeSet::from_iter(voters.map(|(it, _)| (it.peer, it.opening)));
+        let start = xxh3_64(&postcard::to_stdvec(&openings).expect("numbers have an encoding"));
+        let begun = self.branches_for(newest).find(|branch| branch.began_at(start));
+        begun.cloned().unwrap_or_else(|| newest.branch.writer_of(newest.log).after(newest.log, start))
+    }
+
+    fn branches_for(&self, newest: &Disk) -> impl Iterator<Item = &Branch> {
+        self.disks().map(|(_, disk)| &disk.branch).filter(|it| it.admits(&newest.branch, newest.log))
     }
 
     /// A voter whose store has no say, but has later entries than those that have one. If one of those was rolled back,
@@ -205,12 +233,14 @@ impl Answers<'_> {
         let has_stopped = !self.disks().any(|(_, disk)| disk.is_running);
         let former =
             disk.former_voters.keys().filter(|name| has_stopped && !self.shows_store(raft_id_of(name)));
-        former.cloned().chain(self.awaited_by_only_voter(disk)).collect()
+        former.cloned().chain(self.awaited_by_few_voters(disk)).collect()
     }
 
-    /// An only voter's disk may be from before the cluster grew, and then only its join list says whom to ask.
-    fn awaited_by_only_voter(&self, disk: &Disk) -> Vec<String> {
-        let is_alone = disk.raft_membership.voter_ids().count() == 1 && !disk.is_running;
+    /// A majority of fewer than five is two disks, which may both be from before the cluster grew. Then only the join
+    /// list says whom to ask.
+    fn awaited_by_few_voters(&self, disk: &Disk) -> Vec<String> {
+        let voters = disk.raft_membership.voter_ids().count();
+        let is_alone = voters == 1 && !disk.is_running;
         let silent = Vec::from_iter(self.silent_addresses().into_iter().cloned());
         match self.lacks_copies(disk) {
             true if is_alone && silent.is_empty() => ["a second node", "a third node"]
@@ -222,7 +252,8 @@ impl Answers<'_> {
             _ if is_alone && disk.is_behind && !self.lists_all && self.lists_no_other() => {
                 vec!["any node that joined later".into()]
             }
-            lacks_copies if is_alone && (lacks_copies || !disk.is_intact) => silent,
+            true if is_alone => silent,
+            _ if voters < MOST_VOTERS && !self.has_intact_majority(disk) => silent,
             _ => Vec::new(),
         }
     }
@@ -282,10 +313,15 @@ impl Answers<'_> {
             ),
             Some(disk) => {
                 let how = match missing.iter().find(|it| !silent.contains(it)) {
+                    Some(name) if self.forked().any(|it| it.name == *name) => format!(
+                        "The store on {name} has parted from this node's, as disks were rolled back: put the right disks back"
+                    ),
                     Some(name) => format!(
                         "{name} answers without its store, or with a copy: put the store back, and restart it"
                     ),
-                    None if voters.len() > 1 => format!("Start {}", in_words(&silent)),
+                    None if !silent.iter().any(|it| self.listed.contains(it)) && voters.len() > 1 => {
+                        format!("Start {}", in_words(&silent))
+                    }
                     None => {
                         format!("Start {}, with an empty data folder where a disk is lost", in_words(&silent))
                     }
@@ -293,6 +329,9 @@ impl Answers<'_> {
                 let why = match (voters.len(), self.lacks_copies(disk)) {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
                     (1, false) => "the only voter's disk may be from before others had votes",
+                    _ if missing.iter().all(|it| self.listed.contains(it)) => {
+                        "the voters' disks may be from before others had votes"
+                    }
                     _ if self.missing_voters(disk).is_empty() => {
                         "every voter had stopped, and the cluster may have gone on from a former voter's store"
                     }
@@ -317,8 +356,11 @@ impl Answers<'_> {
             Some(Seal::GivenUp) => "has a store that was given up for a cluster that may have later results",
             Some(Seal::Replaced) => "has a store from before its name ran on another",
             Some(Seal::Missing) => "has not caught up",
-            None if self.has_answered(voter) => "has no store",
-            None => "does not answer",
+            _ if self.forked().any(|it| raft_id_of(&it.name) == voter) => {
+                "has a store that has parted from this node's, as disks were rolled back"
+            }
+            _ if self.has_answered(voter) => "has no store",
+            _ => "does not answer",
         };
         let voters = newest.raft_membership.voter_ids();
         let names = voters.filter_map(|voter| Some((&newest.raft_membership.get_node(&voter)?.name, voter)));
@@ -372,7 +414,11 @@ impl Answers<'_> {
 
     fn disks(&self) -> impl Iterator<Item = (&ReplicaStatus, &Disk)> {
         let disks = self.ours().filter_map(|it| Some((it, it.disk.as_ref()?)));
-        disks.filter(|(_, disk)| disk.cluster.id == self.disk.cluster.id)
+        disks.filter(|(_, disk)| disk.cluster.id == self.disk.cluster.id && disk.seal != Seal::Forked)
+    }
+
+    fn forked(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.ours().filter(|it| it.disk.as_ref().is_some_and(|disk| disk.seal == Seal::Forked))
     }
 
     /// A name answers twice if a copy runs beside its original.
@@ -390,7 +436,7 @@ impl Answers<'_> {
         answers.filter_map(|it| it.disk.as_ref()).any(|disk| match disk.seal {
             Seal::Whole | Seal::Missing => true,
             Seal::Copied => !disk.may_be_restored,
-            Seal::GivenUp | Seal::Replaced => disk.cluster.id != self.disk.cluster.id,
+            Seal::GivenUp | Seal::Replaced | Seal::Forked => disk.cluster.id != self.disk.cluster.id,
         })
     }
 

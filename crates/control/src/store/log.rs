@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::checked::commit_twice;
 use super::seal::FileId;
-use super::{ClusterId, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
+use super::{Branch, BranchId, ClusterId, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
 use crate::command::{Entry, LogId, StoreId, Types, Vote, size_of};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -44,8 +44,8 @@ struct Memory {
     tail: BTreeMap<u64, Entry>,
     /// The size of its first entries, which are on disk.
     synced_bytes: u64,
-    /// Where each synced entry is noted, for which cluster, and the entry that no note may be below.
-    notes: Option<(Arc<Notes>, ClusterId, Option<LogId>)>,
+    /// Where each synced entry is noted, for which cluster and branch, and the entry that no note may be below.
+    notes: Option<(Arc<Notes>, (ClusterId, BranchId), Option<LogId>)>,
     queue: Vec<(Vec<Change>, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
@@ -123,9 +123,14 @@ impl Log {
     }
 
     /// Notes how far the log has got from now on. It must reach `owed` to hold all that its voter has acknowledged.
-    pub fn note_in(&self, notes: Arc<Notes>, cluster: ClusterId, owed: Option<LogId>) -> io::Result<()> {
-        owed.map(|owed| notes.note_synced(cluster, owed)).transpose()?;
-        self.memory.lock().notes = Some((notes, cluster, owed));
+    pub fn note_in(
+        &self,
+        notes: Arc<Notes>,
+        of: (ClusterId, BranchId),
+        owed: Option<LogId>,
+    ) -> io::Result<()> {
+        owed.map(|owed| notes.note_synced(of, owed)).transpose()?;
+        self.memory.lock().notes = Some((notes, of, owed));
         Ok(())
     }
 
@@ -140,6 +145,10 @@ impl Log {
 
     pub(super) fn store_id(&self) -> Fallible<StoreId> {
         Ok(fact(&self.file.read(), "store")?.unwrap_or_default())
+    }
+
+    pub(super) fn branch(&self) -> Fallible<Branch> {
+        Ok(fact(&self.file.read(), "branch")?.unwrap_or_default())
     }
 
     pub(super) fn is_given_up(&self) -> Fallible<bool> {
@@ -229,8 +238,8 @@ impl Log {
         drop((entries, facts));
         commit_twice(&file, writing)?;
         let notes = self.memory.lock().notes.clone();
-        if let (Some((notes, cluster, owed)), Some(last)) = (notes, last) {
-            notes.note_synced(cluster, owed.map_or(last, |owed| owed.max(last)))?;
+        if let (Some((notes, of, owed)), Some(last)) = (notes, last) {
+            notes.note_synced(of, owed.map_or(last, |owed| owed.max(last)))?;
         }
         let mut memory = self.memory.lock();
         changes.iter().for_each(|change| memory.note_synced(change));

@@ -1,6 +1,7 @@
 //! A replica's two redb files: the Raft log, synced with every write, and the state, synced at checkpoints.
 
 mod backup;
+mod branch;
 mod checked;
 mod image;
 mod jobs;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 pub use backup::{BackupReader, BackupWriter, Contents};
+pub use branch::{Branch, BranchId};
 use checked::{Alarm, Damaged};
 pub use image::{Chunk, Image};
 pub use jobs::{Lookup, Pending, error_of};
@@ -40,7 +42,7 @@ use crate::command::{Request, StoreId};
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 
 /// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
 pub const DISK_PER_BYTE: u64 = 4;
@@ -61,6 +63,7 @@ pub type Fallible<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 #[derive(Clone)]
 pub struct Store {
     pub cluster: Lineage,
+    pub branch: Branch,
     pub log: Log,
     pub machine: Machine,
     pub folder: PathBuf,
@@ -88,6 +91,7 @@ impl Store {
             let seal = Arc::new((seal::check(folder, &log)?, log.store_id()?).into());
             Ok(Self {
                 cluster,
+                branch: log.branch()?,
                 log,
                 machine,
                 folder: folder.to_owned(),
@@ -104,7 +108,7 @@ impl Store {
     pub fn open_sound(folder: &Path, has_peers: bool) -> io::Result<Option<Self>> {
         match Self::open(folder) {
             Err(why) if has_peers && why.get_ref().is_some_and(|why| why.is::<Damaged>()) => {
-                let aside = Self::set_aside(folder)?;
+                let aside = Self::set_aside(folder, "damaged")?;
                 tracing::error!(
                     "the store is now in {}, and will be fetched anew from the other voters, as {why}",
                     aside.display()
@@ -116,9 +120,9 @@ impl Store {
     }
 
     /// Gives the folder a name under which nothing uses or deletes it.
-    fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+    pub fn set_aside(folder: &Path, kind: &str) -> io::Result<PathBuf> {
         let aside =
-            folder.with_extension(format!("damaged-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
+            folder.with_extension(format!("{kind}-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
         fs::rename(folder, &aside)?;
         sync_holders(folder)?;
         Ok(aside)
@@ -154,6 +158,7 @@ impl Store {
         let alarm = Alarm::default();
         Ok(Self {
             cluster,
+            branch: Branch::default(),
             log: Log::create(checked::create(files[0].try_clone()?, LOG_CACHE_BYTES, &alarm)?, cluster)?,
             machine: Machine::open(checked::create(files[1].try_clone()?, STATE_CACHE_BYTES, &alarm)?)?,
             folder: "memory".into(),

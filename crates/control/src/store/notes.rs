@@ -12,7 +12,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ClusterId;
+use super::{BranchId, ClusterId};
 use crate::command::{LogId, RaftNodeId, Vote};
 
 const MEMORY: &str = "/dev/shm";
@@ -34,23 +34,24 @@ impl Notes {
     }
 
     /// Whether a log that ends here is known to hold all that this voter has acknowledged.
-    pub fn vouch_for(&self, cluster: ClusterId, log: Option<LogId>) -> bool {
-        self.synced(cluster).is_some_and(|synced| log >= Some(synced))
+    pub fn vouch_for(&self, (cluster, branch): (ClusterId, BranchId), log: Option<LogId>) -> bool {
+        self.synced(cluster).is_some_and(|(noted, synced)| noted == branch && log >= Some(synced))
     }
 
-    /// The last entry that this voter is known to have synced.
-    pub fn synced(&self, cluster: ClusterId) -> Option<LogId> {
+    /// The last entry that this voter is known to have synced, and the branch that it was then on.
+    pub fn synced(&self, cluster: ClusterId) -> Option<(BranchId, LogId)> {
         match read(&self.synced).as_deref() {
-            Some(&[noted, term, leader, index]) if noted == cluster => {
-                Some(LogId::new(Vote::new(term, leader).leader_id, index))
+            // Format 9's notes name no branch.
+            Some(&[noted, term, leader, index, ref branch @ ..]) if noted == cluster => {
+                Some((*branch.first().unwrap_or(&0), LogId::new(Vote::new(term, leader).leader_id, index)))
             }
             _ => None,
         }
     }
 
     /// Comes before the entry is acknowledged. It fails only if an earlier note stays.
-    pub fn note_synced(&self, cluster: ClusterId, last: LogId) -> io::Result<()> {
-        write(&self.synced, &[cluster, last.leader_id.term, last.leader_id.node_id, last.index])
+    pub fn note_synced(&self, (cluster, branch): (ClusterId, BranchId), last: LogId) -> io::Result<()> {
+        write(&self.synced, &[cluster, last.leader_id.term, last.leader_id.node_id, last.index, branch])
             .or_else(|_| remove(&self.synced))
     }
 
@@ -116,11 +117,12 @@ mod tests {
     fn notes_outlive_a_life_and_vouch_only_for_their_own_log() {
         let folder = tempfile::tempdir().unwrap();
         let (life, entry) = (|| Notes::of(folder.path(), 1), |at| LogId::new(Vote::new(3, 1).leader_id, at));
-        assert!(!life().vouch_for(7, Some(entry(9))));
-        life().note_synced(7, entry(9)).unwrap();
-        let vouches = |cluster, at| life().vouch_for(cluster, Some(entry(at)));
+        assert!(!life().vouch_for((7, 1), Some(entry(9))));
+        life().note_synced((7, 1), entry(9)).unwrap();
+        let vouches = |cluster, at| life().vouch_for((cluster, 1), Some(entry(at)));
         assert_eq!([vouches(7, 8), vouches(7, 9), vouches(7, 10), vouches(8, 9)], [false, true, true, false]);
-        assert!(!Notes::of(folder.path(), 2).vouch_for(7, Some(entry(9))));
+        assert!(!life().vouch_for((7, 2), Some(entry(9))));
+        assert!(!Notes::of(folder.path(), 2).vouch_for((7, 1), Some(entry(9))));
 
         let salt = life().salt();
         assert_eq!(life().salt(), salt);

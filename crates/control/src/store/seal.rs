@@ -12,7 +12,7 @@ use openraft::{LogIdOptionExt, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::log::Change;
-use super::{Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
+use super::{Branch, Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
 use crate::command::{Command, Entry, LogId, RaftNode, StoreId, Vote};
 
 /// An empty file that is never written. A copy over the store keeps the log's inode, but changes this one's ctime.
@@ -87,6 +87,8 @@ pub enum Seal {
     GivenUp,
     /// Its name has had another store since. Only other nodes' logs can show that.
     Replaced,
+    /// Its log has parted from that of the node which asked.
+    Forked,
 }
 
 impl Store {
@@ -174,6 +176,16 @@ impl Store {
     /// The same, until it is opened again.
     pub fn count_as_given_up(&self) {
         self.seal.lock().0 = Seal::GivenUp;
+    }
+
+    /// The branch must admit its log.
+    pub async fn move_to(&mut self, branch: &Branch) -> io::Result<()> {
+        if self.branch.id != branch.id {
+            let fact = encode(branch).map_err(io::Error::other)?;
+            self.log.write_all(vec![Change::Fact("branch", Some(fact))]).await?;
+            self.branch = branch.clone();
+        }
+        Ok(())
     }
 
     /// Moves the store into the cluster that succeeded its own, where it has to catch up before it counts.

@@ -87,7 +87,7 @@ fn a_later_format_is_refused_by_number() {
     writing.commit().unwrap();
     drop(file);
     let why = Store::open(&path).err().unwrap().to_string();
-    assert_eq!(why, "it has format 99, and this release knows 9: upgrade hopstep");
+    assert_eq!(why, "it has format 99, and this release knows 10: upgrade hopstep");
 }
 
 #[test]

@@ -54,6 +54,8 @@ impl Voter {
         let disk = self.store().map(|(seal, log)| Disk {
             id: StoreId(1),
             cluster: CLUSTER,
+            branch: Branch::default(),
+            is_in_use: matches!(self, RanOn(_)),
             vote: Some(Vote::new(log, 1)),
             log: Some(LogId::new(Vote::new(log, 1).leader_id, log)),
             raft_membership: raft_membership.clone(),
@@ -72,6 +74,7 @@ impl Voter {
             peer: PeerId(place as u64),
             cluster: (self != Empty).then_some(CLUSTER.id + u64::from(self == MovedOn)),
             disk,
+            opening: 0,
             origins: Vec::from_iter((self == MovedOn).then_some(CLUSTER.id)),
             has_been_member: self != Empty,
             may_found: false,
@@ -116,7 +119,7 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
     let is_restored = voters.iter().all(|voter| matches!(voter, Stopped(Seal::Copied, _)));
     let one_restarts = |verdicts: Vec<Verdict>| {
         let acting = Vec::from_iter(verdicts.into_iter().filter(|it| !matches!(it, Verdict::NotMine)));
-        matches!(acting[..], [Verdict::Restart { floor, .. }] if floor.log.index() == newest && floor.cluster.id != CLUSTER.id)
+        matches!(acting[..], [Verdict::Restart { ref floor, .. }] if floor.log.index() == newest && floor.cluster.id != CLUSTER.id)
     };
 
     let found = verdicts(&all, &listed);
@@ -199,7 +202,7 @@ fn only_voter_awaits(voter: Voter, needs_copies: bool, others: usize) -> Vec<Str
         Verdict::Wait { wait, may_serve: true, .. } => {
             all.get_mut("n0").unwrap().accepted = vec![wait.token];
             let found = verdicts(&all, &[name(1), name(2)]);
-            assert!(matches!(found[..], [Verdict::Restart { floor, .. }] if !floor.cluster.needs_copies));
+            assert!(matches!(found[..], [Verdict::Restart { ref floor, .. }] if !floor.cluster.needs_copies));
             wait.missing
         }
         _ => panic!("{voter:?}"),
