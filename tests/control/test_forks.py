@@ -7,11 +7,15 @@ import time
 import pytest
 from test_missing_voters import Sitters, go_on, waiting
 
-from support import PATIENCE, eventually
+import hopstep
+from hopstep.exceptions import RefusedError
+from support import PATIENCE, eventually, run_hopstep
 from support.machines import connected, snapshot_now
+from support.witnessed import point, wait_of
 
 OLD, NEW = ("n0", "n1", "n2"), ("n3", "n4", "n5")
 KEPT_OUT = "the voters have gone on from disks that were rolled back"
+PARTED = "has other jobs or results than"
 
 
 def grow_and_roll_two_back(machines):
@@ -40,7 +44,7 @@ def test_three_voters_from_before_the_growth_wait_for_the_nodes_that_they_list(m
     result = grow_and_roll_two_back(machines)
     machines.start(*OLD)
     waits = waiting(machines, *(machines.addresses[name] for name in NEW))
-    assert "may be from before others had votes" in waits["notice"]
+    assert "may be from before others on their join list had votes" in waits["notice"]
     machines.start(*NEW)
     assert machines.order("paid") == result
 
@@ -134,3 +138,36 @@ def test_no_result_expires_while_the_witness_is_away(make_machines, tmp_path):
     time.sleep(retention + 2)
     shutil.move(tmp_path / "away", witness)
     assert machines.order("paid") == result
+
+
+def test_stores_that_have_parted_unseen_save_and_serve_nothing(make_machines, tmp_path):
+    """Machines that go back with their memory all seem intact, so they begin no branch."""
+    machines = make_machines(3)
+    machines.found()
+    machines.order("early")
+    machines.kill()
+    notes, roll_back = machines.notes(), snapshot_now(machines, *OLD)
+    machines.start(*OLD, before=("env", "HOPSTEP_LOG=info"))
+    machines.order("paid")
+    with connected(machines.file):
+        # A checkpoint follows 32 MiB of log, and Raft never looks behind one.
+        hopstep.submit(len, bytes(33 << 20)).result(PATIENCE)
+    machines.hear("n2", "BuildSnapshotDone")
+    machines.kill()
+    later = snapshot_now(machines, "n2")
+    roll_back()
+    for note, text in notes.items():
+        point(note, text)
+    machines.start(*OLD)
+    since = machines.order("paid")
+    machines.kill("n2")
+    later()
+    machines.start("n2")
+    assert wait_of(machines, PARTED)["command"] is None
+    with connected(machines.file), pytest.raises(RefusedError, match=PARTED):
+        hopstep.submit(abs, -1, key="paid")
+    for words in ("backup", tmp_path / "backup"), ("jobs", "--saved"):
+        assert PARTED in run_hopstep(*words, cluster=machines.file, check=False).stderr
+    machines.kill("n2")
+    eventually(lambda: machines.status().get("saving_waits", "no answer") is None, PATIENCE)
+    assert machines.order("paid") == since

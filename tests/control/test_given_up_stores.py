@@ -72,7 +72,8 @@ def test_the_wait_for_a_former_voter_ends_for_good(make_machines, how):
         assert machines.order("paid") == first
         machines.settle()
     machines.reboot()
-    machines.start("n1", "n2", "n3")
+    # Three voters also wait for any node that they list.
+    machines.start("n1", "n2", "n3", options=(f"--join={machines.addresses['n1']}",))
     assert machines.order("paid") == first
 
 

@@ -43,7 +43,7 @@ impl Status {
 #[derive(Serialize)]
 struct SavingWaits {
     missing: Vec<String>,
-    command: String,
+    command: Option<String>,
     notice: String,
 }
 
@@ -116,7 +116,8 @@ async fn gather(net: &mut Net) -> Result<Status> {
     nodes.sort_by_cached_key(|row| (row.name.len(), row.name.clone()));
     let saving_waits = group_status.wait.map(|wait| SavingWaits {
         missing: wait.missing,
-        command: format!("hopstep recover --accept-data-loss={:08x}", wait.token),
+        command: (wait.token != hopstep_control::Wait::NO_TOKEN)
+            .then(|| format!("hopstep recover --accept-data-loss={:08x}", wait.token)),
         notice: wait.notice,
     });
     Ok(Status {

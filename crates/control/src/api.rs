@@ -108,6 +108,9 @@ pub struct Wait {
 }
 
 impl Wait {
+    /// No token ends such a wait.
+    pub const NO_TOKEN: u32 = 0;
+
     pub fn is_for_witness(&self) -> bool {
         self.voters.is_empty()
     }

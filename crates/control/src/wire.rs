@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Restores, StoreId, Vote, Work, size_of};
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
-use crate::store::{Branch, ClusterId, Lineage, Pending, Seal, blocking};
+use crate::store::{Branch, ClusterId, Digest, Lineage, Pending, Seal, blocking};
 use crate::{BackupPiece, BackupPlace, Wait};
 
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
@@ -266,6 +266,8 @@ pub struct Report {
 pub struct Progress {
     pub is_sealed: bool,
     pub applied: Option<u64>,
+    /// It was read after `applied`.
+    pub digest: Option<Digest>,
     /// The most that has arrived of a snapshot, in any try.
     pub received_bytes: u64,
     pub is_installing: bool,

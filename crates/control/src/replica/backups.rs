@@ -46,6 +46,9 @@ impl Replica {
         }
         let BackupPlace { backup, mut cursor } = match from {
             Some(place) => place,
+            None if let Some(why) = self.until_stores_agree().await? => {
+                return Ok(Receipt { refusal: Some(why), ..Receipt::default() });
+            }
             None if let Some(why) = self.witness_objects().await? => {
                 let refusal = Some(format!("a backup could lack results, because {why}"));
                 return Ok(Receipt { refusal, ..Receipt::default() });

@@ -22,7 +22,7 @@ use crate::links::Links;
 use crate::wire::{Backoff, Connection, Progress, Report, Service, within};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A new replica waits for this to become a voter.
+/// A new replica waits for this to become a voter, and a new leader to serve.
 const ASK_UNSEALED_EVERY: Duration = Duration::from_millis(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
@@ -120,7 +120,11 @@ impl Replica {
                     };
                     self.free_bytes.lock().insert(raft_node, report.free_bytes);
                     self.reported.lock().insert(raft_node, report.progress);
-                    let pause = if report.progress.is_sealed { ASK_EVERY } else { ASK_UNSEALED_EVERY };
+                    let pause = if report.progress.is_sealed && self.is_agreed() {
+                        ASK_EVERY
+                    } else {
+                        ASK_UNSEALED_EVERY
+                    };
                     reports.send_if_modified(|reports| {
                         let is_news = !report.suspects.is_empty();
                         reports.insert(raft_node, report);
@@ -160,6 +164,7 @@ impl Replica {
             let progress = Progress {
                 is_sealed,
                 applied,
+                digest: self.store.machine.digest(),
                 received_bytes,
                 is_installing,
                 lateness,

@@ -135,7 +135,9 @@ impl Replica {
         inherited_after: Option<u64>,
     ) -> io::Result<Receipt> {
         // From here on, this leader has applied whatever named a witness.
-        self.now_ms().await?;
+        if let Some(why) = self.until_stores_agree().await? {
+            return Ok(Receipt { refusal: Some(why), ..Receipt::default() });
+        }
         let noted = match self.witness() {
             None => None,
             Some(_) => match self.until_witness_answers().await? {

@@ -26,6 +26,9 @@ impl Replica {
         if self.is_regrowing() {
             return Err(io::Error::other("saving waits"));
         }
+        if let Some(why) = self.until_stores_agree().await? {
+            return refused(why);
+        }
         let (machine, now_ms) = (self.store.machine.clone(), self.now_ms().await?);
         self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         let page = blocking(move || {

@@ -1,6 +1,7 @@
 //! What up to five nodes also do: they hold the Raft log, watch the others, and take turns to lead.
 
 mod admission;
+mod agreement;
 mod backups;
 mod chunks;
 mod clock;
@@ -60,7 +61,7 @@ use tokio::time::Instant;
 
 use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId, Types, Vote};
 use crate::life::Life;
-use crate::store::{Machine, Store};
+use crate::store::{Digest, Machine, Store};
 use crate::wire::{Backoff, Connection, Progress, Purpose, Service};
 
 pub struct Replica {
@@ -77,6 +78,8 @@ pub struct Replica {
     free_bytes: Mutex<BTreeMap<RaftNodeId, u64>>,
     /// While this one leads: how far each of them has got.
     reported: Mutex<BTreeMap<RaftNodeId, Progress>>,
+    /// The last of its digests that a majority was seen to share.
+    agreed: Mutex<Option<Digest>>,
     /// While this one leads: the nodes whose ports it cannot connect to.
     shut_ports: Mutex<Vec<PeerId>>,
     /// The most that has arrived of a snapshot since one was installed, and whether that is being done.

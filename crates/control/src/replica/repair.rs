@@ -144,6 +144,8 @@ impl Replica {
                 == Some(self.metrics(|it| it.vote.leader_id));
             let outcome = match survey.next_change() {
                 _ if !is_current => Ok(()),
+                // New voters would make this leader's side the larger, and old ones would delete their stores.
+                _ if self.disagreement().is_some() => Ok(()),
                 _ if let Some(successor) = survey.next_leader(self.life.raft_node) => {
                     self.raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)
                 }

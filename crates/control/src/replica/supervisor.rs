@@ -567,6 +567,7 @@ async fn start(
         leader: watch::Sender::default(),
         free_bytes: Mutex::default(),
         reported: Mutex::default(),
+        agreed: Mutex::default(),
         shut_ports: Mutex::default(),
         receiving: Arc::default(),
         joiners: Default::default(),

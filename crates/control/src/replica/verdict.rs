@@ -233,7 +233,10 @@ impl Answers<'_> {
         let has_stopped = !self.disks().any(|(_, disk)| disk.is_running);
         let former =
             disk.former_voters.keys().filter(|name| has_stopped && !self.shows_store(raft_id_of(name)));
-        former.cloned().chain(self.awaited_by_few_voters(disk)).collect()
+        let former = Vec::from_iter(former.cloned());
+        // The join list would name those again, by their addresses.
+        let has_named = !former.is_empty() || !self.missing_voters(disk).is_empty();
+        if has_named { former } else { self.awaited_by_few_voters(disk) }
     }
 
     /// A majority of fewer than five is two disks, which may both be from before the cluster grew. Then only the join
@@ -330,7 +333,7 @@ impl Answers<'_> {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
                     (1, false) => "the only voter's disk may be from before others had votes",
                     _ if missing.iter().all(|it| self.listed.contains(it)) => {
-                        "the voters' disks may be from before others had votes"
+                        "the voters' disks may be from before others on their join list had votes"
                     }
                     _ if self.missing_voters(disk).is_empty() => {
                         "every voter had stopped, and the cluster may have gone on from a former voter's store"

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Replica;
+use crate::Wait;
 use crate::command::Command;
 use crate::life::Life;
 use crate::store::Machine;
@@ -166,7 +167,7 @@ impl Replica {
         token: u32,
         wait: &WitnessWait,
     ) -> io::Result<Option<String>> {
-        if token != wait.token {
+        if token != wait.token || token == Wait::NO_TOKEN {
             return Ok(Some(format!("that is not the token. Just now, {}", wait.notice)));
         }
         // Several nodes may have been given it.
@@ -203,7 +204,12 @@ impl Replica {
     }
 
     pub(super) fn is_witness_away(&self) -> bool {
-        self.store.machine.roster().witness_wait.as_ref().is_some_and(|it| it.found.is_none())
+        self.store
+            .machine
+            .roster()
+            .witness_wait
+            .as_ref()
+            .is_some_and(|it| it.found.is_none() && it.token != Wait::NO_TOKEN)
     }
 
     pub(super) fn reaches_witness(&self) -> bool {
@@ -241,6 +247,13 @@ impl Keeper<'_> {
     /// False if it should rest before the next.
     async fn take_turn(&mut self, asks: u64) -> io::Result<bool> {
         let replica = self.replica;
+        replica.now_ms().await?;
+        if let Some(notice) = replica.disagreement() {
+            self.publish(Some(WitnessWait::for_disagreement(notice.clone()))).await?;
+            replica.rounds.last.send_replace(Some((asks, Err(notice))));
+            replica.rounds.was_tried.send_replace(true);
+            return Ok(false);
+        }
         let Some(place) = replica.witness() else { return self.publish(None).await.map(|()| true) };
         let era = || replica.store.machine.history(|it| it.era());
         let era_before = era();

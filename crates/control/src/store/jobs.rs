@@ -3,6 +3,7 @@
 //! Job ids are random, so only a small index is keyed by them. Bodies are keyed by serial number, which
 //! keeps writes on few pages and results in the order of their expiry.
 
+mod digest;
 mod listing;
 mod lookup;
 mod retrying;
@@ -15,6 +16,7 @@ use hopstep_protocol::stored::{self, Stored};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
 use serde::{Deserialize, Serialize};
 
+pub use self::digest::{Digest, add_up};
 use self::listing::{ENDED, LISTED};
 pub use self::listing::{error_of, list_unfinished};
 pub use self::lookup::Lookup;
@@ -322,6 +324,7 @@ impl Jobs<'_> {
         listing::list(self.rows, body, &packed, naming.key.as_deref(), retry)?;
         self.tally.used_bytes += BODIES.put(self.rows, body, &Body { packed, takeovers: 0 })?;
         self.put_owned(owner, serial, &Owned { job, body, takeovers: 0 })?;
+        digest::toggle(self.rows, digest::of_job(job))?;
         Ok(Effect::Stored)
     }
 
@@ -347,6 +350,7 @@ impl Jobs<'_> {
         let serial = self.next_serial();
         self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), &result.store())?;
         FINISHED.put(self.rows, serial.into(), &(job, now_ms))?;
+        digest::toggle(self.rows, digest::of_result(self.rows, serial.into())?)?;
         if let Some(user) = pending.packed.job.known_user().filter(|_| records_user) {
             USERS.put(self.rows, serial.into(), &user.to_owned())?;
         }
@@ -417,6 +421,7 @@ impl Jobs<'_> {
         for _ in 0..RESULTS_PER_SWEEP {
             let Some((key, job)) = first_expired(self.rows, from, now_ms, retention_ms)? else { break };
             from = key;
+            digest::toggle(self.rows, digest::of_job(job) ^ digest::of_result(self.rows, key)?)?;
             FINISHED.remove(self.rows, key)?;
             USERS.remove(self.rows, key)?;
             INDEX.remove(self.rows, job_key(job))?;

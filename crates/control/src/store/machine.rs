@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use super::checked::commit_twice;
 use super::image::Spool;
-use super::jobs::{self, Jobs, Lookup, Tally};
+use super::jobs::{self, Digest, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
 use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, members};
@@ -46,6 +46,9 @@ struct Head {
     tally: Tally,
     /// Lives that are over and still own jobs.
     departed: Vec<PeerId>,
+    /// It has a row of its own.
+    #[serde(skip)]
+    digest: Option<Digest>,
 }
 
 /// The cluster that a backup was made of, and where its replicas and some other nodes were.
@@ -73,6 +76,7 @@ impl Machine {
         let mut rows = Rows::open(&file)?;
         jobs::migrate(&mut rows)?;
         jobs::list_unfinished(&mut rows)?;
+        jobs::add_up(&mut rows)?;
         members::migrate(&mut rows)?;
         let (head, roster) = summary(&rows)?;
         Ok(Self {
@@ -102,6 +106,10 @@ impl Machine {
 
     pub fn applied(&self) -> Option<LogId> {
         self.head.lock().applied
+    }
+
+    pub fn digest(&self) -> Option<Digest> {
+        self.head.lock().digest
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -144,6 +152,10 @@ impl Machine {
                         let roster = Arc::make_mut(&mut roster);
                         (roster.witness, roster.version) = (history.place.clone(), entry.log_id.index);
                     }
+                }
+                EntryPayload::Normal(Command::StartClock) => {
+                    Digest::take(&mut rows, entry.log_id)?;
+                    head.digest = Digest::read(&rows)?;
                 }
                 _ => {}
             }
@@ -239,7 +251,8 @@ impl Machine {
         let mut rows = Rows::open(&file)?;
         let (Head { mut tally, .. }, old) = summary(&rows)?;
         let departed = Jobs { rows: &mut rows, tally: &mut tally }.leave_cluster()?;
-        HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
+        HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed, digest: None })?;
+        Digest::forget(&mut rows)?;
         let restores =
             Restores { last_ms: wall_clock_ms().max(old.restores.last_ms + 1), ..old.restores.clone() };
         RESTORES.put(&mut rows, 0, &restores)?;
@@ -297,7 +310,7 @@ fn history(rows: &Rows) -> Fallible<History> {
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
     let mut roster = members::read(rows)?;
     (roster.restores, roster.witness) = (restores(rows)?, history(rows)?.place);
-    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
+    Ok((Head { digest: Digest::read(rows)?, ..HEAD.get(rows, 0)?.unwrap_or_default() }, roster))
 }
 
 /// The applying of one entry.

@@ -26,7 +26,7 @@ pub use backup::{BackupReader, BackupWriter, Contents};
 pub use branch::{Branch, BranchId};
 use checked::{Alarm, Damaged};
 pub use image::{Chunk, Image};
-pub use jobs::{Lookup, Pending, error_of};
+pub use jobs::{Digest, Lookup, Pending, error_of};
 pub use log::Log;
 pub use machine::{Machine, Predecessor};
 pub use notes::Notes;

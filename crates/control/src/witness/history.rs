@@ -47,6 +47,13 @@ pub struct WitnessWait {
     pub found: Option<Era>,
 }
 
+impl WitnessWait {
+    /// For stores that differ. It is no matter of the witness, and has no token.
+    pub fn for_disagreement(notice: String) -> Self {
+        Self { notice, token: Wait::NO_TOKEN, found: None }
+    }
+}
+
 impl From<WitnessWait> for Wait {
     fn from(WitnessWait { notice, token, .. }: WitnessWait) -> Self {
         Self { voters: Vec::new(), missing: Vec::new(), silent: Vec::new(), token, notice }

@@ -197,12 +197,22 @@ async fn check_bytes(entries: fn() -> Vec<Entry>, pinned: &str) {
         lines.push(format!("entry {}", hex(&bytes)));
     }
     let mut machine = Machine::in_memory(Arc::default()).unwrap();
-    machine.apply_all(entries()).unwrap();
+    for entry in entries() {
+        machine.apply_all(vec![entry]).unwrap();
+        let [kept, counted] = machine.lookup().sums();
+        assert_eq!(kept, counted);
+    }
     let rows = machine.get_current_snapshot().await.unwrap().unwrap().snapshot.next_chunk().unwrap();
     lines.extend(
         rows.iter().map(|(key, value)| format!("row {} {} {}", key[0] as char, hex(&key[1..]), hex(value))),
     );
     assert!(lines.iter().eq(pinned.lines()), "they are now:\n{}\n", lines.join("\n"));
+
+    let sweep = Command::Sweep { now_ms: 1000, retention_ms: 0 };
+    let before = machine.lookup().sums();
+    machine.apply_all(vec![Entry::new_normal(LogId::new(Vote::new(34, 35).leader_id, 99), sweep)]).unwrap();
+    let [kept, counted] = machine.lookup().sums();
+    assert!(kept == counted && kept != before[0]);
 }
 
 #[test]
