@@ -125,7 +125,7 @@ def main() -> None:
     zones = [index * 3 // args.nodes for index in range(args.nodes)]
     listed = [f"--node=n{at}=10.9.0.{zone + 1}:{7000 + at}" for at, zone in enumerate(zones)]
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
-        create = [*HOPSTEP, "credentials", "create", "--dir", folder, *listed]
+        create = [*HOPSTEP, "credentials", "create", "--no-witness", "--dir", folder, *listed]
         subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
         os.environ["HOPSTEP_CLUSTER"] = f"{folder}/cluster.json"
         for index, zone in enumerate(zones):

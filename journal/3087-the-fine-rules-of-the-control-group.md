@@ -85,7 +85,7 @@ power cut, the voters compare their logs. Only a **sealed** store counts: one th
 
 | who answers | outcome |
 |---|---|
-| every voter, each with its own store, of which a majority and the newest are sealed | after 1 s the newest log wins. With three voters, silence at a join address makes that 3 s. An only voter waits for every join address as for a voter, unless its store is intact. So do voters that have all stopped, for one that lost its vote while it was down |
+| every voter, each with its own store, of which a majority and the newest are sealed | after 1 s the newest log wins. With no intact majority that begins [a new branch](3200-branches-of-the-log.md), and fewer than five voters wait for every join address as for a voter. So do voters that have all stopped, for one that lost its vote while it was down |
 | a majority with intact stores, one of which never stopped | the same, after 3 s |
 | any other majority with sealed stores | after 5 s nodes join and tasks run, under an **interim group** that keeps only the membership. No store is written or read for jobs until [the rest show their stores, or an operator gives the token](../docs/recovery.md#a-voter-that-does-not-come-back) |
 | every voter, each with a copy, and every join address | it is [a move or a restore](../docs/recovery.md#moving-the-data-folders): after 3 s the newest copy wins. A node that answers alone needs an operator, except under `hopstep up` |

@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from test_missing_voters import Sitters, go_on, waiting
+from test_missing_voters import Sitters, waiting
 
 import hopstep
 from hopstep.exceptions import RefusedError
@@ -61,7 +61,7 @@ def test_later_disks_that_nobody_lists_stay_out_and_keep_their_results(make_mach
     # As the error says.
     machines.kill()
     machines.start(*NEW)
-    go_on(machines, "n0", "n1")
+    run_hopstep(*waiting(machines, *OLD)["command"].split()[1:], cluster=machines.through("n3"))
     assert machines.order("paid", "n3") == result
 
 

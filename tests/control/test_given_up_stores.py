@@ -166,7 +166,8 @@ def test_a_drained_voter_is_not_awaited_once_another_has_its_vote(make_machines)
     eventually(lambda: machines.voters() == ["n0", "n1", "n3"], PATIENCE)
     first = machines.order("paid")
     machines.reboot()
-    machines.start("n0", "n1", "n3")
+    # Three voters also wait for any node that they list.
+    machines.start("n0", "n1", "n3", options=(f"--join={machines.addresses['n1']}",))
     assert machines.order("paid") == first
 
 

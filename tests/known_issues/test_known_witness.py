@@ -5,13 +5,12 @@ import signal
 import time
 
 import pytest
-from open_bugs import expect, first_line, known, outcome
+from open_bugs import expect, first_line, known
 
 import hopstep
-from hopstep.exceptions import RefusedError
 from support import run_hopstep
-from support.machines import Machines, connected, order
-from support.restores import clients_file, restore, start_alone
+from support.machines import Machines, connected
+from support.restores import restore
 from support.witnessed import assert_refused
 from traces import lines, note
 
@@ -24,19 +23,6 @@ def machines(tmp_path):
         it.found(1)
         run_hopstep("backup", tmp_path / "backup", cluster=it.file)
         yield it
-
-
-@known("a restore claims the witness when it first starts, and not when it is made")
-def test_an_abandoned_restore_that_never_started_leaves_the_witness_alone(machines):
-    machines.kill()
-    run_hopstep("restore", machines.dir / "backup", "--data-dir", machines.dir / "n1")
-    machines.wipe("n0")
-    assert restore(machines, "backup", "n0") == "is serving"
-    first = order(file := clients_file(machines), "key")
-    machines.kill()
-    start_alone(machines, "n1")
-    got = outcome(lambda: order(file, "key"), RefusedError, ConnectionError)
-    expect(got, first, "RefusedError", "ConnectionError")
 
 
 @known("the store's refusal is taken for a result that came before the cancel")

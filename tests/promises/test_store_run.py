@@ -13,6 +13,11 @@ def test_a_short_store_run_finds_no_break(tmp_path):
     assert len(rules.answered(rows, "audit")) > 100
 
 
+@pytest.mark.timeout(280)
+def test_a_cluster_that_shrinks_grows_and_has_two_disks_rolled_back_has_no_break(tmp_path):
+    assert rules.judge(run(tmp_path, 1, ["regrowth"])) == []
+
+
 def row(op, at, **more):
     return {"op": op, "sent": at, "done": at + 1, **more}
 

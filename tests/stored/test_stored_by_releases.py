@@ -20,12 +20,12 @@ from support.machines import connected
 
 # 0.1.0 to 0.3.0 wrote format 1 of the store, 0.4.0 format 2, 0.5.0 format 3 and da515c39 format 4.
 # dbaa961f wrote format 5, 7fa9dcc3 format 6, 842785cd format 7, e6ce7673 format 8,
-# and c2f59661 format 9.
+# and c2f59661 and 0.7.0 format 9. Format 10's archive is from the commit that brought it in.
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 # From format 4 each also has a backup.
 WITH_BACKUPS = [it for it in ARCHIVES if not re.match(r"0\.[1-5]\.", it.name)]
 # From format 8 it has a recorded job that was kept in a file.
-WITH_KEPT_JOBS = [Path(__file__).with_name(f"{it}.tar.xz") for it in ("e6ce7673", "c2f59661")]
+WITH_KEPT_JOBS = [it for it in ARCHIVES if it.name.startswith(("e6ce7673", "c2f59661", "0.7.0"))]
 
 
 @contextlib.contextmanager

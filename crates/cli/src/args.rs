@@ -217,6 +217,9 @@ pub enum CredentialsAction {
         /// A shared folder, at this path on every node, by which the cluster notices a rollback or a restore. It should outlast any zone
         #[arg(long, value_name = "DIR", value_parser = witness)]
         witness: Option<PathBuf>,
+        /// Go without a witness. A rollback or a restore can then give a saved job's key a second result
+        #[arg(long, conflicts_with = "witness")]
+        no_witness: bool,
     },
     /// Make a folder for one engineer, with their credential and a cluster.json that uses it
     Issue {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -22,7 +23,9 @@ const ISSUED_FILE: &str = "issued.txt";
 
 pub async fn credentials(action: CredentialsAction, cluster: Option<&Path>) -> Result<()> {
     match action {
-        CredentialsAction::Create { dir, nodes, witness } => create(&dir, nodes, witness),
+        CredentialsAction::Create { dir, nodes, witness, no_witness } => {
+            create(&dir, nodes, witness, no_witness)
+        }
         CredentialsAction::Issue { user, role, out } => issue(cluster_file(cluster)?, user, role, out),
         CredentialsAction::Revoke { name } => revoke(cluster_file(cluster)?, &name).await,
     }
@@ -33,7 +36,21 @@ fn make_unused(dir: &Path) -> Result<PathBuf> {
     folder::make_private(dir)
 }
 
-fn create(dir: &Path, nodes: Vec<NodeAddress>, witness: Option<PathBuf>) -> Result<()> {
+/// All loopback addresses are one host.
+fn host_of(node: &NodeAddress) -> String {
+    let host = node.address.rsplit_once(':').map_or(&node.address[..], |(host, _)| host);
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(address) if address.is_loopback() => "localhost".into(),
+        _ => host.to_ascii_lowercase(),
+    }
+}
+
+fn create(dir: &Path, nodes: Vec<NodeAddress>, witness: Option<PathBuf>, no_witness: bool) -> Result<()> {
+    ensure!(
+        witness.is_some() || no_witness || nodes.iter().all(|it| host_of(it) == host_of(&nodes[0])),
+        "a cluster on several hosts needs --witness DIR, a folder that they all share, by which it notices a rollback or \
+         a restore. To go without, give --no-witness: a saved job's key can then get a second result"
+    );
     let dir = make_unused(dir)?;
     for file in [AUTHORITY_FILE, NODE_CREDENTIAL, OPERATOR_CREDENTIAL] {
         ensure!(
@@ -47,7 +64,8 @@ fn create(dir: &Path, nodes: Vec<NodeAddress>, witness: Option<PathBuf>) -> Resu
         dir.join(FIRST_START_FILE),
         "The first node that serves with this node.pem deletes this file.\n",
     )?;
-    let file = folder::save_cluster(&dir, nodes, false, witness.clone())?;
+    let (file, credential) = (dir.join(CLUSTER_FILE), OPERATOR_CREDENTIAL.into());
+    Cluster { nodes, credential, witness: witness.clone(), no_witness, ..Cluster::default() }.save(&file)?;
     say(format_args!("Wrote {}, and the credentials beside it.", file.display()));
     say(format_args!(
         "Copy {CLUSTER_FILE} and {NODE_CREDENTIAL} to each machine. Keep {AUTHORITY_FILE} to yourself."
@@ -82,7 +100,7 @@ fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Res
     credential.save(&out.join(USER_CREDENTIAL))?;
     let mut issued = File::options().append(true).create(true).open(file.with_file_name(ISSUED_FILE))?;
     writeln!(issued, "{user} {}", credential.fingerprint())?;
-    Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false, replaces, witness: None }
+    Cluster { nodes, credential: USER_CREDENTIAL.into(), replaces, ..Cluster::default() }
         .save(&out.join(CLUSTER_FILE))?;
     if RevokedList::beside(file, &credential)?.names.contains(&user) {
         eprintln!("hopstep: the name {user} has been revoked, so nodes will refuse this credential too");

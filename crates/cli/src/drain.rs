@@ -33,10 +33,13 @@ async fn see_off(net: &mut Net, node: &str) -> Result<()> {
         member.up || member.slots == 0,
         "{node} is lost, so it cannot be drained. If it is only stalled or cut off, it will join again and take work"
     );
-    if member.up {
+    // After a signal the voters still count on the node to come back.
+    if member.up || (member.has_drained && member.retired_at.is_none()) {
         timeout(ANSWER_WITHIN, admin::drain(net, member.peer))
             .await
             .context("the cluster did not answer")??;
+    }
+    if member.up {
         say(format_args!("{node} takes no more work, and leaves when its tasks have ended."));
         member = await_end(net, member.peer).await?;
     }

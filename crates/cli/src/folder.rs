@@ -52,7 +52,7 @@ pub fn save_cluster(
     witness: Option<PathBuf>,
 ) -> Result<PathBuf> {
     let path = folder.join(CLUSTER_FILE);
-    let replaces = Cluster::load(&path).map(|old| old.replaces).unwrap_or_default();
-    Cluster { nodes, credential: OPERATOR_CREDENTIAL.into(), embedded, replaces, witness }.save(&path)?;
+    let old = Cluster::load(&path).unwrap_or_default();
+    Cluster { nodes, credential: OPERATOR_CREDENTIAL.into(), embedded, witness, ..old }.save(&path)?;
     Ok(path)
 }

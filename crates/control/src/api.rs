@@ -188,6 +188,13 @@ pub enum Error {
         .0.display()
     )]
     RestoredBeforeAnother(PathBuf),
+    #[error(
+        "this restored store is not used: {} no longer says that it \"replaces\" the old cluster, so that was gone back to. \
+         To go on with this one, stop the old one, and delete {}",
+        file.display(),
+        note.display()
+    )]
+    RestoreGivenUp { file: PathBuf, note: PathBuf },
     #[error(transparent)]
     ClusterFile(#[from] hopstep_net::Error),
     #[error("{0}")]

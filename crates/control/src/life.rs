@@ -34,6 +34,7 @@ pub struct Life {
     pub authority: String,
     /// As its cluster file has it.
     pub witness: Option<PathBuf>,
+    pub forgoes_witness: bool,
     /// What the folder remembered as this life began.
     pub known: Option<Known>,
     cluster: Mutex<Option<ClusterId>>,
@@ -79,6 +80,12 @@ impl Life {
         let witness = config.cluster_file.as_ref().map(|file| Cluster::witness_for(file, &authority));
         Ok(Self {
             witness: witness.transpose()?.flatten(),
+            forgoes_witness: config
+                .cluster_file
+                .as_deref()
+                .map(Cluster::load)
+                .transpose()?
+                .is_some_and(|it| it.no_witness),
             authority,
             raft_node: raft_id_of(&config.me.name),
             notes: Notes::of(&config.data_dir, raft_id_of(&config.me.name)).into(),

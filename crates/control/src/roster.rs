@@ -232,6 +232,23 @@ impl Roster {
         self.records.insert(record.member.name.as_str().into(), record)
     }
 
+    /// An operator has drained a node that a signal had stopped already, so nobody waits for it.
+    pub fn retire_stopped(&mut self, peer: PeerId, index: u64) {
+        let Some(record) = self.stopped(peer) else { return };
+        let member = Member { retired_at: Some(self.lives + 1), ..record.member.clone() };
+        let record = Record { member, changed_at: index, ..*record };
+        self.lives += 1;
+        self.former_voters.remove(&record.member.name);
+        self.note_change(&record.member.name, index);
+        self.insert(record.into());
+    }
+
+    /// The life, if a signal has drained it.
+    pub fn stopped(&self, peer: PeerId) -> Option<&Record> {
+        let record = self.records.values().find(|it| it.member.peer == peer)?;
+        (record.member.has_drained && record.member.retired_at.is_none()).then_some(record)
+    }
+
     pub fn set_replicas(&mut self, new: RaftMembership) {
         let old = std::mem::replace(&mut self.raft_membership, new);
         let voters = BTreeSet::from_iter(self.raft_membership.voter_ids());

@@ -274,7 +274,7 @@ pub struct Progress {
     /// How late its timers have lately fired.
     pub lateness: Duration,
     pub is_swamped: bool,
-    /// While saving waits for the witness: it can read that.
+    /// While saving waits for the witness: it can read and write that.
     pub reaches_witness: bool,
 }
 

@@ -26,6 +26,12 @@ pub struct Cluster {
     /// A folder outside the cluster, at this path on every node that may vote. Only nodes use it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
+    /// The operator's word that nodes with these credentials leave the witness of any earlier ones alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_witness: bool,
+    /// The file that it was loaded from.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +62,7 @@ impl Cluster {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let mut cluster = Self::read(path)?;
         cluster.credential = path.parent().unwrap_or(path).join(&cluster.credential);
+        cluster.path = std::path::absolute(path).ok();
         Ok(cluster)
     }
 
@@ -74,11 +81,14 @@ impl Cluster {
         entries.filter_map(|(of, ms)| Some((u64::from_str_radix(of, 16).ok()?, ms.parse().unwrap_or(0))))
     }
 
+    /// A restore may have been noted in the file since that was loaded.
     pub(crate) fn has_replaced(&self, other: &Descent) -> bool {
-        self.replacements().any(|(of, at_ms)| other.is_replaced_by_restore(of, at_ms))
+        let now = self.path.as_deref().and_then(|path| Self::read(path).ok());
+        let mut replacements = now.iter().chain([self]).flat_map(Self::replacements);
+        replacements.any(|(of, at_ms)| other.is_replaced_by_restore(of, at_ms))
     }
 
-    /// The file was read only once, and a restore may have come since.
+    /// A restore may never be noted in this guest's file.
     pub(crate) fn learn_restores(&mut self, reached: &Descent) {
         for entry in reached.restored_from.iter().map(|&of| Self::replacement(of, reached.restored_ms)) {
             if !self.replaces.contains(&entry) {

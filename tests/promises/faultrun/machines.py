@@ -171,7 +171,8 @@ class Machines:
         self.processes: dict[str, subprocess.Popen] = {}
         self._metrics = {name: self.network.address(name, 9411) for name in self.names}
         nodes = [("--node", f"{name}={self.network.address(name, 7411)}") for name in self.names]
-        run_hopstep("credentials", "create", "--dir", self.file.parent, *itertools.chain(*nodes))
+        words = "credentials", "create", "--no-witness", "--dir", self.file.parent
+        run_hopstep(*words, *itertools.chain(*nodes))
 
     def start(self, name: str, *options: str) -> None:
         command = ["node", "--name", name, "--data-dir", self.folder / name, "--workers", 2]

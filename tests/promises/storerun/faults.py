@@ -17,7 +17,7 @@ from support.witnessed import AWAY, give_token, point
 
 from . import clients
 
-KINDS = ["power_cut", "moving_vote", "token", "most_voters", "restore"]
+KINDS = ["power_cut", "moving_vote", "token", "most_voters", "restore", "regrowth"]
 
 
 class Snapshot:
@@ -60,14 +60,18 @@ class Faults:
         self.say(kind)
         for name in self.machines.names:
             if name not in self.snapshots or self.draw.random() < 0.6:
-                self.machines.signal(signal.SIGSTOP, name)
-                control, keep = self.machines.store(name).parent, self.machines.dir / f"{name}.log"
-                self.snapshots[name] = Snapshot(control, keep)
-                self.machines.signal(signal.SIGCONT, name)
+                self.take_snapshot(name)
         self.let_clients_save()
         getattr(self, kind)(self.settle())
         self.settle()
         self.let_clients_save()
+
+    def take_snapshot(self, name):
+        running = {name} & set(self.machines.processes)
+        self.machines.signal(signal.SIGSTOP, *running)
+        control, keep = self.machines.store(name).parent, self.machines.dir / f"{name}.log"
+        self.snapshots[name] = Snapshot(control, keep)
+        self.machines.signal(signal.SIGCONT, *running)
 
     def power_cut(self, voters):
         self.kill()
@@ -139,6 +143,74 @@ class Faults:
         self.note("restore", began, backup=began)
         self.start(*self.machines.names)
         self.maybe_cut_power()
+
+    def regrowth(self, voters):
+        """It shrinks to three voters and grows again. Then two disks go back to any time since."""
+        old = self.shrink(voters)
+        new = self.others(*old)
+        self.draw.shuffle(new)
+        off = self.some(old, 0, 1, 1)
+        self.say("off", *off)
+        for name in off:
+            self.kill(name)
+        for name in self.machines.names:
+            self.take_snapshot(name)
+        for joiner in new:
+            self.start(joiner)
+            self.pause(1)
+            if self.draw.random() < 0.3:
+                self.take_snapshot(self.draw.choice(self.machines.names))
+        eventually(self.has_five_voters, 2 * PATIENCE, "five voters")
+        self.let_clients_save()
+        self.machines.reboot()
+        # An old majority is the hard case, so it is drawn more often.
+        is_aimed = self.draw.random() < 0.7
+        rolled_back = self.some(
+            [it for it in old if it not in off] if is_aimed else self.others(), 2
+        )
+        self.harmed.update(rolled_back)
+        for name in rolled_back:
+            self.snapshots[name].roll_back()
+        order = old + new if is_aimed else self.some(self.others(), len(self.others()))
+        self.say("rolled back", *rolled_back, "and boot in the order", *order)
+        for count, name in enumerate(order, 1):
+            self.start(name)
+            time.sleep(7) if count == 3 else self.pause(2)
+        self.read_under_each_leader()
+
+    def shrink(self, voters):
+        """As the manual says. Gives the three that stay."""
+        staying = self.some(voters, 3)
+        self.say("shrinks to", *staying)
+        for name in sorted(self.others(*staying), key=voters.__contains__):
+            run_hopstep("drain", name, cluster=self.machines.file)
+            self.machines.processes.pop(name).wait(PATIENCE)
+        self.kill()
+        self.machines.wipe(*self.others(*staying))
+        self.start(*staying)
+        waits = eventually(lambda: self.machines.status().get("saving_waits"), 2 * PATIENCE)
+        run_hopstep(*waits["command"].split()[1:], cluster=self.machines.file)
+        self.let_clients_save()
+        return staying
+
+    def has_five_voters(self):
+        nodes = self.machines.status()["nodes"]
+        return sum(it["state"] == "up" and it["voter"] and not it["behind"] for it in nodes) == 5
+
+    def read_under_each_leader(self):
+        """A store shows what it has only when it leads. Elections are by chance, so ten will do."""
+        led = set()
+        for _ in range(10):
+            voters, leader = self.settle(), self.machines.leader()
+            if leader not in led:
+                self.say("reads under", leader)
+                clients.audit([self.machines.through(leader)], self.machines.dir)
+                led.add(leader)
+            if led.issuperset(voters):
+                return
+            self.kill(leader)
+            eventually(lambda: self.machines.leader() != leader, PATIENCE)  # noqa: B023
+            self.start(leader)
 
     def witness(self, voters):
         """Leaders fail beside it. Then it is away, and comes back or is replaced."""

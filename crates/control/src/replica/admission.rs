@@ -58,6 +58,9 @@ impl Replica {
             return Ok(Welcome::Forked);
         }
         self.take_over().await?;
+        if !self.is_interim() {
+            self.begin_to_serve().await?;
+        }
         self.until_witness_was_tried().await;
         let taken = |roster: &Roster| {
             let rival = roster.rival(&member)?;

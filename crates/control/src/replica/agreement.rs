@@ -7,6 +7,7 @@ use tokio::time::sleep;
 
 use super::Replica;
 use crate::command::is_majority;
+use crate::store::Digest;
 use crate::wire::Progress;
 
 const CHECK_EVERY: Duration = Duration::from_millis(2);
@@ -36,24 +37,30 @@ impl Replica {
         ))
     }
 
-    /// Whether a majority has had this replica's latest digest.
+    /// Whether a majority has shared one of this replica's digests, under the leader of the latest.
     pub(super) fn is_agreed(&self) -> bool {
         let (own, mut agreed) = (self.store.machine.digest(), self.agreed.lock());
         let shares = |voter| {
             voter == self.life.raft_node
                 || self.reported.lock().get(&voter).is_some_and(|it| it.digest == own)
         };
-        if *agreed != own && is_majority(&self.raft_membership(), shares) {
+        let term_of = |digest: Option<Digest>| digest.map(|it| it.at.leader_id);
+        if term_of(*agreed) != term_of(own) && is_majority(&self.raft_membership(), shares) {
             *agreed = own;
         }
-        *agreed == own
+        term_of(*agreed) == term_of(own)
+    }
+
+    /// A leader's first call has every replica take a digest. From then on it knows of any witness.
+    pub(super) async fn begin_to_serve(&self) -> io::Result<()> {
+        self.now_ms().await?;
+        self.keep_witness_under_new_credentials().await
     }
 
     /// Gives the reason if they do not. It fails unless this replica leads.
     pub(super) async fn until_stores_agree(&self) -> io::Result<Option<String>> {
         loop {
-            // A leader's first call has every replica take a digest.
-            self.now_ms().await?;
+            self.begin_to_serve().await?;
             let why = self.disagreement();
             if why.is_some() || self.is_agreed() {
                 return Ok(why);

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::Source;
 use super::given_up::note_given_up;
+use super::going_back::note_replaces;
 use super::recovery::{ASKED_AT_ONCE, NOTICES, ask};
 use super::witness::fences_predecessor;
 use crate::Error;
@@ -57,7 +58,13 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
         let replaced = Vec::from_iter(of.into_iter().map(|id| Cluster::replacement(id, last_ms)));
         let line = format!("\"replaces\": {replaced:?}");
         note_given_up(life, id).await;
-        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file?, replaced, &authority)?)).await {
+        let writer = life.clone();
+        let noting = blocking(move || {
+            let file = file?;
+            Cluster::note_replaced(&file, replaced, &authority)?;
+            Ok(note_replaces(&writer, &file)?)
+        });
+        if let Err(why) = noting.await {
             tracing::warn!("{why}. Add {line} to its clients' files, so that they refuse the old nodes");
         }
     }

@@ -82,6 +82,14 @@ impl Replica {
             // Once this is applied, so is every earlier drain. It fails unless this replica leads.
             self.raft.write_blank().await.map_err(io::Error::other)?;
             let roster = self.store.machine.roster();
+            if let Some(Record { member, .. }) = roster.stopped(peer) {
+                return Ok(
+                    match roster.interim.as_ref().filter(|it| it.wait.missing.contains(&member.name)) {
+                        Some(interim) => Some(format!("cannot drain it while {}", interim.wait.notice)),
+                        None => self.commit(Command::Retired(peer)).await.map(|_| None)?,
+                    },
+                );
+            }
             if let Some(interim) = &roster.interim
                 && roster
                     .live()

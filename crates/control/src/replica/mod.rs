@@ -7,6 +7,7 @@ mod chunks;
 mod clock;
 mod compaction;
 mod copying;
+mod credentials;
 mod detector;
 mod election;
 mod eviction;
@@ -15,6 +16,7 @@ mod forgetting;
 mod forks;
 mod founding;
 mod given_up;
+mod going_back;
 mod health;
 mod interim;
 mod lateness;
@@ -44,6 +46,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub use founding::{found_restored, founds};
+pub use going_back::check_restore_stands;
 use hopstep_protocol::PeerId;
 pub use interim::run_interim;
 pub use leaving::{is_to_stay, needs_leavers, needs_leavers_stores, note_drain};
@@ -91,6 +94,7 @@ pub struct Replica {
     backups: backups::Backups,
     clock: clock::Clock,
     rounds: witness::Rounds,
+    has_sought_witness: tokio::sync::OnceCell<()>,
     began: Instant,
     /// When it last knew that it had missed nothing, by `boot_time`.
     awake_at: watch::Sender<Duration>,

@@ -576,6 +576,7 @@ async fn start(
         backups: Default::default(),
         clock: Default::default(),
         rounds: Default::default(),
+        has_sought_witness: Default::default(),
         began: tokio::time::Instant::now(),
         awake_at: watch::Sender::new(boot_time()),
         listens_until: Mutex::default(),

@@ -19,10 +19,10 @@ use crate::store::Machine;
 use crate::witness::{Era, Folder, Mark, Place, Stamp, Standing, WitnessChange, WitnessWait};
 
 /// So that `status` knows of trouble before any job meets it.
-const CHECK_EVERY: Duration = Duration::from_secs(1);
+pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// After this the witness counts as away, though the call may still succeed.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// Another call is then made, as the folder may have been mounted anew. It doubles, since each may cost a thread for good.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 /// An operator's command waits this long for a round.
@@ -39,7 +39,7 @@ pub(super) struct Rounds {
     last: watch::Sender<Option<(u64, Verdict)>>,
     /// The witness has been read since the store was opened, or found to be away.
     was_tried: watch::Sender<bool>,
-    /// While saving waits for the witness: this replica can read it.
+    /// While saving waits for the witness: this replica can read and write it.
     is_in_reach: AtomicBool,
 }
 
@@ -55,7 +55,7 @@ pub(super) fn fences_predecessor(life: &Life, machine: &Machine) -> bool {
 }
 
 /// Dropping the answer leaves the thread to itself, so a node can end while it hangs.
-fn on_thread<T: Send + 'static>(
+pub(super) fn on_thread<T: Send + 'static>(
     place: &Place,
     call: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
 ) -> impl Future<Output = io::Result<T>> + 'static {
@@ -71,8 +71,17 @@ impl Replica {
     }
 
     pub(super) async fn keep_witness(&self) {
-        let mut keeper =
-            Keeper { replica: self, mark: None, stamped: None, revoked: None, patience: FIRST_PATIENCE };
+        if self.is_interim() {
+            return self.share_revoked_in_interim().await;
+        }
+        let mut keeper = Keeper {
+            replica: self,
+            mark: None,
+            stamped: None,
+            revoked: None,
+            is_in_use: false,
+            patience: FIRST_PATIENCE,
+        };
         self.rounds.last.send_replace(None);
         loop {
             let asks = self.rounds.asks.load(Ordering::Relaxed);
@@ -121,11 +130,15 @@ impl Replica {
 
     /// So that no node serves before it knows of the revocations that only the witness has.
     pub(super) async fn until_witness_was_tried(&self) {
-        if self.witness().is_some() {
+        if self.real_witness().is_some() {
             self.rounds.asked.notify_one();
             let mut tries = self.rounds.was_tried.subscribe();
             let _ = timeout(ROUND_WITHIN, tries.wait_for(|was_tried| *was_tried)).await;
         }
+    }
+
+    pub(super) fn note_witness_was_tried(&self) {
+        self.rounds.was_tried.send_replace(true);
     }
 
     /// Gives the reason if it refuses.
@@ -192,8 +205,8 @@ impl Replica {
             sleep(CHECK_EVERY).await;
             self.rounds.is_in_reach.store(false, Ordering::Relaxed);
             let Some(place) = self.witness().filter(|_| self.is_witness_away()) else { continue };
-            match timeout(patience, on_thread(&place, Folder::read)).await {
-                Ok(Ok(Some(_))) => {
+            match timeout(patience, on_thread(&place, Folder::is_usable)).await {
+                Ok(Ok(true)) => {
                     self.rounds.is_in_reach.store(true, Ordering::Relaxed);
                     patience = FIRST_PATIENCE;
                 }
@@ -240,6 +253,8 @@ struct Keeper<'a> {
     stamped: Option<Era>,
     /// Those that the witness has, as of when the mark was last read.
     revoked: Option<BTreeSet<String>>,
+    /// The witness knows that this cluster has answered a client, if it came from a restore.
+    is_in_use: bool,
     patience: Duration,
 }
 
@@ -247,7 +262,7 @@ impl Keeper<'_> {
     /// False if it should rest before the next.
     async fn take_turn(&mut self, asks: u64) -> io::Result<bool> {
         let replica = self.replica;
-        replica.now_ms().await?;
+        replica.begin_to_serve().await?;
         if let Some(notice) = replica.disagreement() {
             self.publish(Some(WitnessWait::for_disagreement(notice.clone()))).await?;
             replica.rounds.last.send_replace(Some((asks, Err(notice))));
@@ -257,7 +272,7 @@ impl Keeper<'_> {
         let Some(place) = replica.witness() else { return self.publish(None).await.map(|()| true) };
         let era = || replica.store.machine.history(|it| it.era());
         let era_before = era();
-        let (verdict, wait) = match self.round(&place).await {
+        let (verdict, wait) = match self.round(&place, asks > 0).await {
             Ok(stamp) => (Some(Ok(stamp)), None),
             Err(Trouble::Deposed) => return Ok(false),
             // A token has come meanwhile.
@@ -275,7 +290,7 @@ impl Keeper<'_> {
         Ok(is_well)
     }
 
-    async fn round(&mut self, place: &Place) -> Result<Stamp, Trouble> {
+    async fn round(&mut self, place: &Place, is_asked: bool) -> Result<Stamp, Trouble> {
         let (replica, machine) = (self.replica, &self.replica.store.machine);
         loop {
             let era = || machine.history(|it| it.era());
@@ -293,6 +308,15 @@ impl Keeper<'_> {
                 machine.history(|it| Some(Mark::new(it.era()?, it.stamp()?))).ok_or(Trouble::Deposed)?;
             let noting = move |it: &Folder| old.map_or_else(|| it.create(new), |old| it.swap(old, new));
             if self.call(place, noting).await? {
+                if self.revoked.is_none() {
+                    let cluster = replica.store.cluster.id;
+                    self.call(place, move |it| it.note_served(cluster)).await?;
+                }
+                let restored_ms = machine.roster().restores.last_ms;
+                if is_asked && restored_ms > 0 && !self.is_in_use {
+                    self.call(place, move |it| it.note_restore_in_use(restored_ms)).await?;
+                    self.is_in_use = true;
+                }
                 self.share_revoked(place).await?;
                 if !machine.history(|it| it.is_settled_at(place)) {
                     replica.commit(Command::Witness(WitnessChange::Noted(place.clone()))).await?;
@@ -320,7 +344,11 @@ impl Keeper<'_> {
             return Err(Trouble::Away("is missing, or is not mounted".into()));
         }
         let mut ends = None;
-        if let Some(restore) = history.restore {
+        let restored_ms = machine.roster().restores.last_ms;
+        // One that was made before another, which is in use, has been abandoned.
+        if let Some(restore) = history.restore
+            && !self.call(place, move |it| it.has_restore_in_use_after(restored_ms)).await?
+        {
             let found = mark.map_or_else(Era::new, |it| it.era);
             ends = Some(self.call(place, move |it| it.bind_restore(restore, found)).await?);
         }

@@ -12,7 +12,7 @@ use super::{ClusterId, Fallible, Lineage, Store, sync_holders};
 use crate::command::{LogId, Vote};
 
 /// A restored store is in no cluster. Its node draws an id as it first starts, so two copies of the folder get two.
-const RESTORED: Lineage = Lineage::first(0);
+pub(super) const RESTORED: Lineage = Lineage::first(0);
 
 impl Store {
     /// Makes the folder `control`, with a store of this `name` in it. A failure leaves neither.

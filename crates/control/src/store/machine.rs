@@ -153,7 +153,7 @@ impl Machine {
                         (roster.witness, roster.version) = (history.place.clone(), entry.log_id.index);
                     }
                 }
-                EntryPayload::Normal(Command::StartClock) => {
+                EntryPayload::Normal(Command::StartClock | Command::Ready(_)) => {
                     Digest::take(&mut rows, entry.log_id)?;
                     head.digest = Digest::read(&rows)?;
                 }
@@ -375,6 +375,7 @@ impl Step<'_> {
                     let number = Some(roster.lives);
                     roster.change(&[peer], self.id.index, |it| it.member.retired_at = number);
                 }
+                roster.retire_stopped(peer, self.id.index);
                 return self.obey(Command::Drained(peer));
             }
             Command::Leave(peer) => self.end(&[peer], true)?,

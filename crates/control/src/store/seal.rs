@@ -11,6 +11,7 @@ use openraft::entry::RaftEntry;
 use openraft::{LogIdOptionExt, Membership};
 use serde::{Deserialize, Serialize};
 
+use super::backup::RESTORED;
 use super::log::Change;
 use super::{Branch, Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
 use crate::command::{Command, Entry, LogId, RaftNode, StoreId, Vote};
@@ -34,7 +35,7 @@ pub struct Lineage {
     pub id: ClusterId,
     /// The cluster that this one was restarted from.
     pub origin: Option<Origin>,
-    /// Those before that, newest first.
+    /// Those before that, newest first. Some may be left out before the last, which is the first of all.
     pub earlier: [Option<Origin>; 7],
     /// It started again from one voter among enough nodes for three, so one disk never confirms a result.
     pub needs_copies: bool,
@@ -51,8 +52,13 @@ impl Lineage {
 
     /// That of a new cluster which starts from this one's log up to `last`.
     pub fn restarted_at(&self, last: LogId) -> Self {
-        let mut origins = self.origins().map(|(id, taken)| (id, taken.min(last)));
-        let earlier = std::array::from_fn(|_| origins.next());
+        let mut origins = Vec::from_iter(self.origins().map(|(id, taken)| (id, taken.min(last))));
+        origins.retain(|(id, _)| *id != RESTORED.id);
+        // The first stays for ever. Every backup names it, so a restore knows the old nodes after any number of tokens.
+        if origins.len() > self.earlier.len() {
+            origins.remove(origins.len() - 2);
+        }
+        let earlier = std::array::from_fn(|at| origins.get(at).copied());
         Self { id: rand::random(), origin: Some((self.id, last)), earlier, needs_copies: false }
     }
 

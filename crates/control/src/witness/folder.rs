@@ -11,13 +11,17 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Era, Place, Stamp};
-use crate::store::{sync_holders, write_whole};
+use crate::store::{ClusterId, sync_holders, write_whole};
 
 const MARK: &str = "mark";
 /// A file for each restore that has come here, with the era that it found.
 const RESTORES: &str = "restores";
 /// A folder for each authority, with a file for each name.
 const REVOKED: &str = "revoked";
+/// An empty file for each cluster id and each authority that has had the mark.
+const SERVED: &str = "served";
+/// An empty file for each restore whose cluster has answered a client, named for when it was made.
+const RESTORES_IN_USE: &str = "restores-in-use";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {
@@ -91,6 +95,40 @@ impl Folder {
             Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(false),
             swapped => swapped.map(|()| true),
         }
+    }
+
+    /// Whether it has a mark, which this machine could move.
+    pub fn is_usable(&self) -> io::Result<bool> {
+        Ok(self.read()?.is_some() && tempfile::tempfile_in(self.path(MARK)).is_ok())
+    }
+
+    fn add_name(&self, list: &str, name: &str) -> io::Result<()> {
+        let path = self.path(list).join(name);
+        if !path.try_exists()? {
+            // Never the folder itself, which may be away.
+            drop(fs::create_dir(self.path(list)));
+            File::create(&path)?;
+        }
+        sync_holders(&path)
+    }
+
+    pub fn note_served(&self, cluster: ClusterId) -> io::Result<()> {
+        self.add_name(SERVED, &format!("{cluster:016x}")).and(self.add_name(SERVED, &self.0.authority))
+    }
+
+    /// This cluster, or any with these credentials.
+    pub fn has_served(&self, cluster: ClusterId) -> io::Result<bool> {
+        let has = |name: &str| self.path(SERVED).join(name).try_exists();
+        Ok(has(&format!("{cluster:016x}"))? || has(&self.0.authority)?)
+    }
+
+    pub fn note_restore_in_use(&self, made_ms: u64) -> io::Result<()> {
+        self.add_name(RESTORES_IN_USE, &made_ms.to_string())
+    }
+
+    pub fn has_restore_in_use_after(&self, made_ms: u64) -> io::Result<bool> {
+        let files = files_in(&self.path(RESTORES_IN_USE))?;
+        Ok(files.iter().filter_map(|it| it.file_name()?.to_str()?.parse().ok()).any(|ms: u64| ms > made_ms))
     }
 
     pub fn exists(&self) -> io::Result<bool> {

@@ -9,7 +9,7 @@ use crate::command::LogId;
 const SUM: Subtable<u64> = Subtable::tagged(b'D');
 const DIGEST: Subtable<Digest> = Subtable::tagged(b'G');
 
-/// The sum as of the entry with which the last leader began to serve.
+/// The sum as of the last entry with which a leader began to serve, or a voter had caught up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub at: LogId,
