@@ -264,7 +264,7 @@ impl Machine {
         // The jobs start with the first node, and must know that larger ones may follow.
         roster.lives = old.lives + 1;
         for old in old.records.values().map(|it| &it.member) {
-            let Member { name, slots, slots_before_drain, memory, former_size, .. } = old.clone();
+            let Member { name, slots, slots_before_drain, memory, resources, former_size, .. } = old.clone();
             let (peer, retired_at) = (PeerId::node(rand::random()), old.retired_at.or(Some(roster.lives)));
             let member = Member {
                 name,
@@ -272,6 +272,7 @@ impl Machine {
                 slots,
                 slots_before_drain,
                 memory,
+                resources,
                 former_size,
                 left: true,
                 retired_at,
