@@ -14,8 +14,9 @@ use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefin
 use serde::de::DeserializeOwned;
 
 use super::checked::commit_twice;
+use super::notes::Line;
 use super::seal::FileId;
-use super::{Branch, BranchId, ClusterId, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
+use super::{Branch, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
 use crate::command::{Entry, LogId, StoreId, Types, Vote, size_of};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -45,7 +46,7 @@ struct Memory {
     /// The size of its first entries, which are on disk.
     synced_bytes: u64,
     /// Where each synced entry is noted, for which cluster and branch, and the entry that no note may be below.
-    notes: Option<(Arc<Notes>, (ClusterId, BranchId), Option<LogId>)>,
+    notes: Option<(Arc<Notes>, Line, Option<LogId>)>,
     queue: Vec<(Vec<Change>, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
@@ -123,12 +124,7 @@ impl Log {
     }
 
     /// Notes how far the log has got from now on. It must reach `owed` to hold all that its voter has acknowledged.
-    pub fn note_in(
-        &self,
-        notes: Arc<Notes>,
-        of: (ClusterId, BranchId),
-        owed: Option<LogId>,
-    ) -> io::Result<()> {
+    pub fn note_in(&self, notes: Arc<Notes>, of: Line, owed: Option<LogId>) -> io::Result<()> {
         owed.map(|owed| notes.note_synced(of, owed)).transpose()?;
         self.memory.lock().notes = Some((notes, of, owed));
         Ok(())

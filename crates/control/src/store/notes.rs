@@ -20,6 +20,9 @@ const PREFIX: &str = "hopstep-note-";
 /// Nobody else removes those of a node that was killed for good.
 const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
+/// The cluster and the branch that a log is on.
+pub type Line = (ClusterId, BranchId);
+
 pub struct Notes {
     synced: PathBuf,
     salt: PathBuf,
@@ -34,7 +37,7 @@ impl Notes {
     }
 
     /// Whether a log that ends here is known to hold all that this voter has acknowledged.
-    pub fn vouch_for(&self, (cluster, branch): (ClusterId, BranchId), log: Option<LogId>) -> bool {
+    pub fn vouch_for(&self, (cluster, branch): Line, log: Option<LogId>) -> bool {
         self.synced(cluster).is_some_and(|(noted, synced)| noted == branch && log >= Some(synced))
     }
 
@@ -50,7 +53,7 @@ impl Notes {
     }
 
     /// Comes before the entry is acknowledged. It fails only if an earlier note stays.
-    pub fn note_synced(&self, (cluster, branch): (ClusterId, BranchId), last: LogId) -> io::Result<()> {
+    pub fn note_synced(&self, (cluster, branch): Line, last: LogId) -> io::Result<()> {
         write(&self.synced, &[cluster, last.leader_id.term, last.leader_id.node_id, last.index, branch])
             .or_else(|_| remove(&self.synced))
     }
