@@ -11,7 +11,7 @@ def run(shared_cluster, write_script):
     return lambda script: run_script(write_script(script), cluster=shared_cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows whether a task has kept it")
+@known("nothing shows whether a task has kept it")
 def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
     script = write_script("""
         import datetime, gc, glob, os, sys, time, hopstep
@@ -29,10 +29,10 @@ def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
             return any("hopstep-value" in os.path.realpath(it) for it in links)
 
         size(), gc.collect(), time.sleep(3)
-        assert not is_held()
+        print(is_held())
     """)
     cluster = make_cluster(1, 1, connect=False)
-    run_script(script, str(cluster.pid("n0")), cluster=cluster)
+    expect(run_script(script, str(cluster.pid("n0")), cluster=cluster).stdout, "False\n")
 
 
 @known("the watch holds it until the next launch")
