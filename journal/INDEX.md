@@ -8,26 +8,26 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 | subject | entries |
 |---|---|
 | [The marker, steps and `follow`](#the-marker-steps-and-follow) | 45 |
-| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 30 |
-| [Holds, timeouts and races](#holds-timeouts-and-races) | 74 |
-| [Adoption and second copies](#adoption-and-second-copies) | 68 |
+| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 31 |
+| [Holds, timeouts and races](#holds-timeouts-and-races) | 77 |
+| [Adoption and second copies](#adoption-and-second-copies) | 70 |
 | [The tracer and breakpoints](#the-tracer-and-breakpoints) | 28 |
 | [Looking at values](#looking-at-values) | 23 |
-| [Records and copies](#records-and-copies) | 5 |
-| [Front ends and debugged scripts](#front-ends-and-debugged-scripts) | 28 |
-| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 76 |
-| [Actors and resources](#actors-and-resources) | 8 |
-| [Refs and large values](#refs-and-large-values) | 53 |
-| [Workers and their processes](#workers-and-their-processes) | 31 |
-| [Memory](#memory) | 38 |
+| [Records and copies](#records-and-copies) | 7 |
+| [Front ends and debugged scripts](#front-ends-and-debugged-scripts) | 29 |
+| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 77 |
+| [Actors and resources](#actors-and-resources) | 23 |
+| [Refs and large values](#refs-and-large-values) | 54 |
+| [Workers and their processes](#workers-and-their-processes) | 34 |
+| [Memory](#memory) | 39 |
 | [Pickles, errors and a script's values](#pickles-errors-and-a-scripts-values) | 40 |
-| [Code, files and packages](#code-files-and-packages) | 125 |
-| [Module state](#module-state) | 127 |
+| [Code, files and packages](#code-files-and-packages) | 130 |
+| [Module state](#module-state) | 130 |
 | [Links and clients](#links-and-clients) | 17 |
-| [Membership and draining](#membership-and-draining) | 22 |
-| [Saved jobs and their store](#saved-jobs-and-their-store) | 24 |
-| [Restarts, backups and recovery](#restarts-backups-and-recovery) | 82 |
-| [Operating and security](#operating-and-security) | 45 |
+| [Membership and draining](#membership-and-draining) | 23 |
+| [Saved jobs and their store](#saved-jobs-and-their-store) | 27 |
+| [Restarts, backups and recovery](#restarts-backups-and-recovery) | 86 |
+| [Operating and security](#operating-and-security) | 47 |
 | [Speed and its measurement](#speed-and-its-measurement) | 41 |
 | [Scale](#scale) | 45 |
 | [The simulation and fuzzing](#the-simulation-and-fuzzing) | 21 |
@@ -115,6 +115,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2760 [A limit on pausing production](2760-a-limit-on-pausing-production.md)
 - 2761 [What a stop has locked](2761-what-a-stop-has-locked.md)
 - 2904 [A wait for the session is a pause](2904-a-wait-for-the-session-is-a-pause.md)
+- 3154 [A catch in a wide job](3154-a-catch-in-a-wide-job.md)
 
 ## Holds, timeouts and races
 
@@ -192,6 +193,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1804 [A watchdog was taken for a heartbeat](1804-a-watchdog-was-taken-for-a-heartbeat.md)
 - 2470 [A result that waited for its reader](2470-a-result-that-waited-for-its-reader.md)
 - 3130 [Six more seeds, traced](3130-six-more-seeds.md)
+- 3151 [A wide wait beside a pause](3151-a-wide-wait-beside-a-pause.md)
+- 3301 [A release stopped short of the pause, and a shared actor hung](3301-a-release-stopped-short-of-the-pause.md)
+- 3302 [A next owner charged a waiting job the whole pause](3302-a-next-owner-charged-a-waiting-job-the-pause.md)
 
 ## Adoption and second copies
 
@@ -263,6 +267,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2921 [Nineteen seeds, traced](2921-nineteen-seeds.md)
 - 2963 [A count of seeds, after the nineteen](2963-a-count-of-seeds.md)
 - 3040 [A drop waits for the worker](3040-a-drop-waits-for-the-worker.md)
+- 3300 [An actor's restart was taken for a retry](3300-an-actors-restart-was-taken-for-a-retry.md)
+- 3350 [Production read its own bytecode to print a ref](3350-production-read-its-own-bytecode.md)
 
 ## The tracer and breakpoints
 
@@ -328,6 +334,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2660 [Confining a copy](2660-confining-a-copy.md)
 - 2661 [A whole version of a database](2661-a-whole-version-of-a-database.md)
 - 2762 [`back` from a value that a `get` returned](2762-back-from-a-read.md)
+- 3400 [A copy wrote to production as it ended](3400-a-copy-is-killed.md)
+- 3402 [A paused copy held production's actors and memory, and passed for its order](3402-a-copy-holds-nothing.md)
 
 ## Front ends and debugged scripts
 
@@ -359,6 +367,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2471 [A terminal for the script](2471-a-terminal-for-the-script.md)
 - 2580 [A breakpoint goes by its statement](2580-a-breakpoint-goes-by-its-statement.md)
 - 3093 [Fine rules of the front ends, records and copies](3093-fine-rules-of-front-ends-records-and-copies.md)
+- 3361 [An editor's envFile was not read as a shell's](3361-an-env-file-was-not-read-as-a-shells.md)
 
 ## Scheduling, retries and cancelling
 
@@ -438,6 +447,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2473 [A descendant's start-up and a timeout](2473-a-descendants-start-up.md)
 - 2880 [In a rush, only jobs that can end in time](2880-jobs-that-can-end-in-time.md)
 - 3085 [The fine rules of tasks and actors](3085-the-fine-rules-of-tasks.md)
+- 3155 [A pin holds while its node serves](3155-a-pin-holds-while-its-node-serves.md)
 
 ## Actors and resources
 
@@ -449,6 +459,21 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2512 [Actors' refs, paused resources, and what Ray does](2512-actors-refs-paused-resources-and-ray.md)
 - 2541 [An actor's pending refs, and a retry that waited for a lost node](2541-an-actors-pending-refs.md)
 - 2923 [A detached actor's will as a saved job (open)](2923-a-will-as-a-saved-job.md)
+- 3152 [Many waiters for a resource](3152-many-waiters-for-a-resource.md)
+- 3251 [Results were thrown away with no fault](3251-results-were-thrown-away-with-no-fault.md)
+- 3252 [Waiting never moves an item](3252-waiting-never-moves-an-item.md)
+- 3253 [A pool's map gave another's results](3253-a-map-gave-anothers-results.md)
+- 3254 [Two actors answered to one name](3254-two-actors-answered-to-one-name.md)
+- 3255 [A lost channel ended a detached actor](3255-a-lost-channel-ended-a-detached-actor.md)
+- 3256 [A detached actor's will lacked its values](3256-a-will-lacked-its-values.md)
+- 3257 [A queued detached actor held up a drain](3257-a-queued-detached-actor-held-up-a-drain.md)
+- 3258 [An actor is over when its process exits](3258-an-actor-is-over-when-its-process-exits.md)
+- 3260 [A setting on an actor's class was ignored](3260-a-setting-on-an-actors-class.md)
+- 3261 [An async actor's methods lost the context](3261-methods-lost-the-context.md)
+- 3262 [Fresh module state dropped the namespace](3262-fresh-state-dropped-the-namespace.md)
+- 3263 [Calls started out of order after a lost majority](3263-calls-out-of-order-after-a-lost-majority.md)
+- 3264 [A saved job stored a false death of an actor](3264-a-saved-job-stored-a-false-death.md)
+- 3265 [A call in `finally` was dropped](3265-a-call-in-finally-was-dropped.md)
 
 ## Refs and large values
 
@@ -505,6 +530,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2542 [A saved job keeps its retries, and waits for its resources](2542-what-a-saved-job-has-had.md)
 - 2920 [A task that raises passes its children up](2920-a-raising-tasks-children.md)
 - 2924 [A killed client's returned refs, a third time (open)](2924-a-killed-clients-refs-a-third-time.md)
+- 3250 [A file's name mapped another client's value](3250-a-name-that-mapped-anothers-value.md)
 
 ## Workers and their processes
 
@@ -539,6 +565,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1071 [A service that imports scikit-learn never warmed up](1071-one-import-and-no-second.md)
 - 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
 - 2442 [Done-callbacks were still lost at the very end](2442-callbacks-at-the-very-end.md)
+- 3150 [Bursts take turns](3150-bursts-take-turns.md)
+- 3259 [A forked child answered for its actor](3259-a-forked-child-answered-for-its-actor.md)
+- 3358 [A timer fired in a later task](3358-a-timer-fired-in-a-later-task.md)
 
 ## Memory
 
@@ -580,6 +609,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1950 [A reserving parent's batch took every turn](1950-a-reserving-parent-took-every-turn.md)
 - 2022 [A small job stalled on a nearly full node (open)](2022-a-stall-in-the-last-sixteenth.md)
 - 3070 [A soak with cells and copies](3070-a-soak-with-cells-and-copies.md)
+- 3153 [A pause kept its function's turn](3153-a-pause-kept-its-functions-turn.md)
 
 ## Pickles, errors and a script's values
 
@@ -751,6 +781,11 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2564 [Every row on lost rows and differences, after a second pass](2564-the-rows-after-a-second-pass.md)
 - 2905 [Only the submitter listens](2905-only-the-submitter-listens.md)
 - 2922 [A queue's copy has its listener](2922-a-queues-listener.md)
+- 3352 [A late import took a writer's thread for its own](3352-a-late-import-took-a-writers-thread.md)
+- 3353 [A set-up lost its fence](3353-a-set-up-lost-its-fence.md)
+- 3354 [A set-up found hopstep as its caller](3354-a-set-up-found-hopstep-as-its-caller.md)
+- 3355 [A task runs in its client's folder](3355-a-task-runs-in-its-clients-folder.md)
+- 3360 [A replaced folder of data was no longer watched](3360-a-replaced-folder-was-no-longer-watched.md)
 
 ## Module state
 
@@ -881,6 +916,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2445 [Small differences from the plain call](2445-settings-that-missed-tasks.md)
 - 2882 [A process for each launch, and what else is slow](2882-a-process-for-each-launch.md)
 - 3086 [The fine rules of module state](3086-the-fine-rules-of-module-state.md)
+- 3351 [Comparing a connection ran queries](3351-comparing-a-connection-ran-queries.md)
+- 3356 [A setting that was set back stayed as its import left it](3356-a-setting-that-was-set-back.md)
+- 3359 [A removed log handler still wrote](3359-a-removed-log-handler-still-wrote.md)
 
 ## Links and clients
 
@@ -926,6 +964,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2602 [Quarantine](2602-quarantine.md)
 - 2840 [A joiner waits in one line](2840-a-joiner-waits-in-one-line.md)
 - 2841 [Saving stood still behind a leader's pinned tasks](2841-a-leader-with-pinned-tasks.md)
+- 3207 [A drain after a signal recorded nothing](3207-a-drain-after-a-signal-recorded-nothing.md)
 
 ## Saved jobs and their store
 
@@ -953,6 +992,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2902 [A retry beside an evicted node](2902-a-retry-beside-an-evicted-node.md)
 - 2906 [A retry beside a subprocess or a cancelled call](2906-a-retry-beside-a-subprocess-or-a-cancelled-call.md)
 - 2941 [What outlives a job](2941-what-outlives-a-job.md)
+- 3201 [Voters compare digests of their jobs and results](3201-voters-compare-digests.md)
+- 3202 [Results expired while the witness was away](3202-results-expired-while-the-witness-was-away.md)
+- 3403 [`--code` saved the unfixed answer, and dropped the client's settings](3403-a-fix-is-merged-three-ways.md)
 
 ## Restarts, backups and recovery
 
@@ -1038,6 +1080,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2460 [A witness outside the cluster](2460-a-witness-outside-the-cluster.md)
 - 2462 [Five old scripts, and a ring that did not hang](2462-old-scripts-that-waited-for-a-token.md)
 - 3087 [The fine rules of the control group and of recovery](3087-the-fine-rules-of-the-control-group.md)
+- 3200 [Two rolled-back disks forked the log, so it now has branches](3200-branches-of-the-log.md)
+- 3203 [A leader kept a witness that it could only read](3203-a-leader-kept-a-read-only-witness.md)
+- 3205 [New credentials dropped the witness, and none was the default](3205-new-credentials-dropped-the-witness.md)
+- 3206 [Four ways in which abandoned nodes saved again](3206-four-ways-in-which-abandoned-nodes-saved-again.md)
 
 ## Operating and security
 
@@ -1086,6 +1132,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2980 [Metrics that Prometheus can read, and rules that use them](2980-metrics-that-prometheus-can-read.md)
 - 2981 [A host name says how others reach a node, not where it listens](2981-names-and-containers.md)
 - 3088 [The fine rules of operating a cluster](3088-the-fine-rules-of-operating.md)
+- 3204 [A rollback undid a revocation while a voter was missing](3204-a-rollback-undid-a-revocation-in-the-interim.md)
+- 3401 [A kept file let an engineer kill another user's actor](3401-a-kept-file-opened-anothers-actors.md)
 
 ## Speed and its measurement
 
