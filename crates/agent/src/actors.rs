@@ -168,9 +168,7 @@ pub(crate) fn on_call(rt: &mut Runtime<impl Host>, instance: Ticket, call: Ticke
     }
     review_steps(rt, call);
     set_pace(rt, call, pace_of(rt, instance));
-    if session.is_none() {
-        release::review(rt, instance);
-    }
+    release::review(rt, instance);
 }
 
 /// A step that is on its way to a call says what became of the actor.

@@ -5,6 +5,7 @@
 
 pub(crate) mod boxes;
 pub(crate) mod copies;
+pub(crate) mod deeds;
 pub(crate) mod keys;
 pub(crate) mod launches;
 pub(crate) mod lent;

@@ -21,7 +21,7 @@ use hopstep_runtime::view::owner;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{siblings, twin_jobs};
+use crate::adoption::{deeds, siblings, twin_jobs};
 use crate::holds::parentless;
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, relay, tell_agent};
@@ -102,8 +102,10 @@ pub(crate) fn mark_running_task(
 pub(crate) fn on_inherited(rt: &mut Runtime<impl Host>, source: TaskId, objects: &[ObjectId]) {
     credit::time_returned_refs(rt, source, objects);
     let Some(source) = rt.owner.get(&source) else { return };
-    let Some(Marker { route, passive, lineage, is_own, .. }) = source.debug.marker().cloned() else { return };
-    let (job, marker) = (source.spec.job, Marker { passive, lineage, is_own, ..Marker::new(route) });
+    let Some(Marker { route, passive, lineage, is_own, sponsor, .. }) = source.debug.marker().cloned() else {
+        return;
+    };
+    let (job, marker) = (source.spec.job, Marker { passive, lineage, is_own, sponsor, ..Marker::new(route) });
     let is_missed = |owned: &Owned| {
         owned.is_inherited() && owned.spec.job == job && reach(owned.debug.marker()) < reach(Some(&marker))
     };
@@ -151,6 +153,7 @@ pub(crate) fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, 
         relay(rt, ticket, Notice::Top(who));
     }
     siblings::report_launches(rt, ticket);
+    deeds::report_if_lending(rt, ticket);
     let (task, attempt) = rt.executor[&ticket].known_as;
     if let Some(who) =
         marking::who(rt, ticket).filter(|who| is_news && (who.task, who.attempt) != (task, attempt))

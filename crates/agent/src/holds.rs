@@ -77,7 +77,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let is_twin = state.is_twin || state.copy.is_still;
     let is_kept_back = is_twin || state.awaits_resume || state.caught_by.is_some() || state.cancelled;
     let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
-    let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
+    let work = pace_if(state.setting_up || state.is_claiming, Pace::Stopped).max(state.tracing);
     let own = held.max(work);
     // A sleep goes on through a pause, so the result falls behind only once that is over.
     let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() + usize::from(is_twin) == 1;
@@ -134,6 +134,13 @@ pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
             state.setting_up = false;
             state.entry = None;
         });
+    }
+}
+
+/// Its new owner has had no word of a hold.
+pub(crate) fn on_taken_over(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some() {
+        change_attempt(rt, ticket, |state| state.unreported = true);
     }
 }
 
@@ -327,7 +334,9 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
     shift_waiter(rt, id, waiter, Paced::default(), paced(rt, id));
     match waiter {
         Waiter::Request(key) if rt.requests.get(&key).is_some_and(|it| !it.blocks) => {
-            race::note_poll(rt, rt.requests[&key].by, id)
+            let by = rt.requests[&key].by;
+            race::note_poll(rt, by, id);
+            actors::release::on_poll(rt, by, id)
         }
         Waiter::Request(key) if credit::is_late(rt, id) => {
             race::hold_late_await(rt, key, id);

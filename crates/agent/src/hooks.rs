@@ -200,6 +200,10 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         }
     }
 
+    fn taken_over(rt: &mut Runtime<H>, ticket: Ticket) {
+        holds::on_taken_over(rt, ticket)
+    }
+
     fn started(rt: &mut Runtime<H>, ticket: Ticket) {
         holds::on_started(rt, ticket)
     }
@@ -234,6 +238,10 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool) {
         actors::on_delivering(rt, instance, letters, is_idle)
+    }
+
+    fn uses_actor(rt: &mut Runtime<H>, by: Ticket, call: &Call) {
+        adoption::deeds::note_outside_call(rt, by, call)
     }
 
     fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId) {

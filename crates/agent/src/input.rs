@@ -6,7 +6,9 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
-use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, strays, twin_jobs};
+use crate::adoption::{
+    copies, deeds, launches, lent, newcomers, orphans, renaming, retries, strays, twin_jobs,
+};
 use crate::attach::{catch, copying, examinations, leave, limits, recall, reservations, slow, waits};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
@@ -146,6 +148,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::LeftUnread { task, attempt, refs } => lent::take_unread(rt, task, attempt, refs),
         AgentMessage::AdoptedReads { task, refs } => claims::take_adopted_reads(rt, task, refs),
         AgentMessage::SawId { task, object, look } => renaming::take_seen_id(rt, task, object, look),
+        AgentMessage::Did(task, deed) => deeds::take_deed(rt, task, deed),
         AgentMessage::Actor(actor, news) => actors::on_news(rt, from, actor, news),
         AgentMessage::Release(object) => release::take_release(rt, from, object),
         AgentMessage::ShutDown => scripts::end_workers_of(rt, from),
@@ -170,6 +173,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Restless { ticket, is_restless } => copies::note_restless(rt, ticket, is_restless),
         FromTracer::Still { ticket, is_still } => copies::note_still(rt, ticket, is_still),
         FromTracer::SawId { ticket, object, look } => renaming::note_seen_id(rt, ticket, object, look),
+        FromTracer::Did(ticket, deed) => deeds::note_deed(rt, ticket, deed),
         FromTracer::MakesFuture(ticket) => race::expect_future(rt, ticket),
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
@@ -237,6 +241,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::LateAwait(key) => race::end_late_await(rt, key),
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
         Alarm::Order(request) => _ = requests::try_finish(rt, request),
+        Alarm::Claim(key) => claims::stop_waiting(rt, key),
         Alarm::Beat => race::beat_if_due(rt),
         Alarm::Cancel(ticket) => orphans::cancel_when_sure(rt, ticket),
         Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),

@@ -112,6 +112,7 @@ pub enum Alarm {
     Clock(PeerId),
     Order(u64),
     Beat,
+    Claim(u64),
     Show(u64),
     Unheard(JobId),
     Linger(Ticket),

@@ -15,11 +15,11 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{ReturnedRef, ReturnedRefState, Run};
 use hopstep_protocol::worker::Launch;
-use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::{executor, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{launches, renaming, siblings, strays, twin_jobs};
+use crate::adoption::{deeds, launches, renaming, siblings, strays, twin_jobs};
 use crate::attach::catch;
 use crate::holds::Timed;
 use crate::runtime::Host;
@@ -91,6 +91,7 @@ fn child_marker_in(
     }
     let mut who = who(rt, parent)?;
     who.fingerprint.serves = actors::served_by(rt, parent, call, &marker.callers);
+    who.fingerprint.resets = deeds::resets_by(rt, parent);
     marker.lineage.push(Arc::new(Hop { who, frames }));
     Some(marker)
 }
@@ -114,8 +115,8 @@ pub(crate) fn mark_launch(
     marker.take_if(|marker| is_for_actor && marker.passive);
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
     if is_for_actor {
-        let is_own = marker.is_own;
-        set_marker(rt, task, Marker { is_own, ..actors::without_ancestors(marker, wants_snapshot) });
+        let (is_own, sponsor) = (marker.is_own, sponsor_of(rt, by));
+        set_marker(rt, task, Marker { is_own, sponsor, ..actors::without_ancestors(marker, wants_snapshot) });
     } else {
         let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
         let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
@@ -125,6 +126,12 @@ pub(crate) fn mark_launch(
         change_task(rt, task, |state| state.held = true);
         change_attempt(rt, by, |state| state.held_launches.push(task));
     }
+}
+
+/// As `Marker::sponsor`, for what the attempt starts outside its own job.
+fn sponsor_of(rt: &Runtime<impl Host>, by: Ticket) -> Option<JobId> {
+    let attempt = rt.executor.get(&by)?;
+    attempt.debug.marker().filter(|it| !it.passive && !it.is_own).map(|it| it.account(attempt.spec.job))
 }
 
 /// Marks a task that was launched unmarked, with its parent's marker.
@@ -155,6 +162,7 @@ pub(crate) fn submitted_marker(
     Marker {
         passive: parent.passive && !is_chosen,
         is_own: parent.is_own || is_chosen,
+        sponsor: sponsor_of(rt, *by),
         submitters: earlier.iter().cloned().chain([chain]).collect(),
         fingerprint: siblings::fingerprint(rt, *by, call, 0),
         ..fresh
@@ -211,7 +219,8 @@ pub(crate) fn mark_arrival(rt: &mut Runtime<impl Host>, ticket: Ticket, mut mark
     // Its owner may take it to be held.
     let is_owed = rt.executor[&ticket].number > 1 || marker.version > 0 || marker.step.is_some();
     change_attempt(rt, ticket, |state| state.unreported = is_owed);
-    let is_detached = rt.agent.limits.is_detached(marker.route.session, rt.executor[&ticket].spec.job);
+    let account = marker.account(rt.executor[&ticket].spec.job);
+    let is_detached = rt.agent.limits.is_detached(marker.route.session, account);
     if !is_detached && subscriptions::subscribe(rt, marker.route) {
         strays::hold_if_dropped(rt, marker.route.session, ticket);
         let step = marker.step.take();
@@ -247,6 +256,7 @@ pub(crate) fn take_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, route: S
 pub(crate) fn apply_marker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if rt.executor.get(&ticket).is_some_and(|attempt| attempt.spec.call.options.actor().is_none()) {
         renaming::track_refs(rt, ticket);
+        deeds::note_marked(rt, ticket);
     }
     race::begin_keeping_order(rt, ticket);
     // A call of an actor needs no worker, and must not hold up its mailbox for the session's word.
@@ -297,12 +307,21 @@ pub(crate) fn debug_offer(
     worker: WorkerId,
     ticket: Ticket,
 ) -> Option<Box<OfferDebug>> {
+    let orders = orders_for(rt, worker, ticket)?;
+    if orders.watches_files(&rt.executor[&ticket].spec, rt.executor[&ticket].number) {
+        deeds::note_files_watched(rt, ticket);
+    }
+    Some(Box::new(orders))
+}
+
+fn orders_for(rt: &mut Runtime<impl Host>, worker: WorkerId, ticket: Ticket) -> Option<OfferDebug> {
     let Some(session) = rt.executor[&ticket].debug.lane() else {
         if attempt_state(rt, ticket).is_some() {
             rt.agent.unsettled.push_back(Timed::Attempt(ticket));
         }
         let tests = catch::tests_for(rt, worker, ticket);
-        return (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)));
+        let may_adopt = rt.executor[&ticket].debug.marker().is_some() && deeds::is_in_retry(rt, ticket);
+        return (may_adopt || !tests.is_empty()).then_some(OfferDebug::Test(tests));
     };
     subscriptions::introduce(rt, session, worker);
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
@@ -316,7 +335,7 @@ pub(crate) fn debug_offer(
         (state.traced, state.setting_up) = (true, cold);
         stop = state.entry.clone();
     });
-    Some(Box::new(OfferDebug::Marked { session, stop }))
+    Some(OfferDebug::Marked { session, stop })
 }
 
 /// A script under `hopstep debug` makes its own code marked work.

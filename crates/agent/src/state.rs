@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Hold, Look, Marker, Pace, Paced, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::debug::{
+    Deeds, Hold, Look, Marker, Pace, Paced, Reason, SessionRoute, StepId, StopId, Token,
+};
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::worker::Waiting;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
@@ -181,6 +183,18 @@ impl DebugTask for OwnedDebug {
     }
 
     #[inline]
+    fn is_marked(&self) -> bool {
+        self.marker().is_some()
+    }
+
+    #[inline]
+    fn must_run_alone(&self, now: Duration) -> bool {
+        self.record
+            .as_ref()
+            .is_some_and(|it| it.marker.is_some() || it.hold != Hold::default() || now < it.vouched_until)
+    }
+
+    #[inline]
     fn is_deadline_held(&self) -> bool {
         self.record.as_ref().is_some_and(|state| stands_still(state.deadline.pace))
     }
@@ -224,6 +238,9 @@ pub struct Past {
     pub digests: SmallVec<[u64; 16]>,
     /// The refs whose ids it or a descendant has seen. Its owner has been told of each.
     pub seen_ids: FxHashSet<(ObjectId, Look)>,
+    pub deeds: Option<Arc<Deeds>>,
+    /// Those deeds have all the files that it and its descendants have written.
+    pub are_files_watched: bool,
 }
 
 #[derive(Default)]
@@ -256,6 +273,8 @@ pub struct AttemptRecord {
 
     pub tracing: Pace,
     pub setting_up: bool,
+    /// It would have started, but for the round trip to an argument's arbiter.
+    pub is_claiming: bool,
     /// It is kept from starting, as it may repeat a paused task.
     pub is_twin: bool,
     pub copy: crate::adoption::copies::Copy,
@@ -324,6 +343,11 @@ impl DebugAttempt for AttemptDebug {
     #[inline]
     fn is_touched(&self) -> bool {
         self.record.is_some()
+    }
+
+    #[inline]
+    fn is_marked(&self) -> bool {
+        self.marker().is_some()
     }
 
     #[inline]

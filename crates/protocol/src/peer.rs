@@ -188,8 +188,9 @@ impl Run {
     /// Whether it waits for its owner's `Start`, so that the owner knows if a lost node can have run it.
     /// That costs a round trip, which is worth it for a task with no retries, or one that has met a fault already.
     pub fn asks_to_start(&self) -> bool {
+        // A marked retry has just made a round trip to its session.
         #[cfg(feature = "debugger")]
-        if self.marker.is_some() {
+        if self.marker.is_some() && self.spec.call.options.max_retries > 0 {
             return false;
         }
         (self.attempt > 1 || self.spec.call.options.max_retries == 0)

@@ -197,6 +197,17 @@ impl Lanes {
         })
     }
 
+    pub fn queues(&self) -> impl Iterator<Item = &DepthQueue<Ticket>> {
+        self.backlogged.iter().map(|id| &self.all[id].queue)
+    }
+
+    /// How many of the sessions' attempts run or are queued.
+    #[inline]
+    pub fn marked_runnable(&self) -> u32 {
+        let lanes = self.active.iter().filter(|id| !id.is_production()).map(|id| &self.all[id]);
+        lanes.map(|lane| lane.running + lane.queue.len() as u32).sum()
+    }
+
     pub fn production_queues(&self) -> impl Iterator<Item = &DepthQueue<Ticket>> {
         self.backlogged.iter().filter(|id| id.is_production()).map(|id| &self.all[id].queue)
     }

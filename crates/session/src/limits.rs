@@ -38,6 +38,8 @@ pub(crate) const MAX_LATELY_PAUSED: usize = 10_000;
 pub(crate) const MAX_SIBLING_DIGESTS: usize = 1 << 18;
 /// The most kinds of work below a retry that are remembered, by job, depth, function and retry.
 pub(crate) const MAX_RIVALS: usize = 1 << 16;
+/// The attempts that are known to have given a ref to an actor or a saved job.
+pub(crate) const MAX_LENDERS: usize = 1 << 18;
 /// The most stray attempts that are remembered as dropped. The node of an older one is asked again.
 pub(crate) const MAX_DROPPED: usize = 1 << 16;
 /// The most lost stops that are told apart from spent ones.

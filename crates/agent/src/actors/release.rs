@@ -35,10 +35,23 @@ pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
     lines::report_again(rt);
 }
 
+/// Whether it has an unmarked call, or calls of two sessions.
+fn serves_others(rt: &Runtime<impl Host>, instance: Ticket) -> bool {
+    let lanes = BTreeSet::from_iter(calls_of(rt, instance).iter().map(|call| rt.executor[call].debug.lane()));
+    lanes.len() > 1 || lanes.contains(&None)
+}
+
+/// A poll holds its actor up as a wait does, though it passes no pace on.
+pub(crate) fn on_poll(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
+    if object_pace(rt, id) == Pace::Paused && serves_others(rt, by) {
+        release(rt, vec![id]);
+    }
+}
+
 pub(super) fn review(rt: &mut Runtime<impl Host>, instance: Ticket) {
     if pace_of(rt, instance).pace == Pace::Paused
         && !rt.agent.actors.pressed.contains(&instance)
-        && calls_of(rt, instance).iter().any(|call| rt.executor[call].debug.lane().is_none())
+        && serves_others(rt, instance)
     {
         rt.agent.actors.pressed.insert(instance);
         let awaited = resume(rt, instance);

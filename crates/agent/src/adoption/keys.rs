@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
-use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
+use hopstep_protocol::debug::{CallKey, Deeds, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::{executor, objects};
 
+use crate::adoption::deeds::deeds_of;
 use crate::adoption::lent;
 use crate::adoption::renaming::{GivenRefs, Use, search_for};
 use crate::runtime::Host;
@@ -44,6 +45,7 @@ pub struct Inputs {
     pub used: Vec<ObjectId>,
     /// The attempt has missed its deadline, so what it launches fails, where a new launch's would not.
     is_late: bool,
+    deeds: Deeds,
 }
 
 /// A ref counts by its index among `refs`.
@@ -151,6 +153,7 @@ impl Inputs {
     pub fn is_same(&self, other: &Self) -> bool {
         let known = |(id, value): (&ObjectId, &Option<Outcome>)| (*id, value.is_some());
         (&self.refs, &self.hashed, self.is_late) == (&other.refs, &other.hashed, other.is_late)
+            && self.deeds == other.deeds
             && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
@@ -193,6 +196,7 @@ impl Inputs {
             values: values.collect(),
             hashed: self.hashed.clone(),
             is_partial: std::mem::take(&mut digests.is_behind),
+            deeds: self.deeds.clone(),
         }
     }
 
@@ -225,7 +229,11 @@ pub(crate) fn inputs_of_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -> Opti
         Some(&attempt_state(rt, ticket)?.refs),
         &lent::out_of_reach(rt, ticket),
     )
-    .map(|inputs| Inputs { is_late: executor::is_late(rt, ticket), ..inputs })
+    .map(|inputs| Inputs {
+        is_late: executor::is_late(rt, ticket),
+        deeds: deeds_of(rt, ticket),
+        ..inputs
+    })
 }
 
 /// `given` is `None` for a task that has not started.
@@ -267,7 +275,8 @@ fn inputs(
     let may_have_hashed = given.is_some_and(|it| it.may_have_hashed);
     let hashed = seen.keys().copied().filter(|id| may_have_hashed || look(*id).is_some()).collect();
     let used = seen.into_iter().filter_map(|(id, used)| used.map(|_| id)).collect();
-    Some(Inputs { spec: spec.clone(), function, deps, refs, values, hashed, pending, used, is_late: false })
+    let (is_late, deeds) = Default::default();
+    Some(Inputs { spec: spec.clone(), function, deps, refs, values, hashed, pending, used, is_late, deeds })
 }
 
 /// Has `Alarm::Keys` ring when one of the missing values comes.

@@ -14,7 +14,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::{objects, owner};
 
 use crate::adoption::keys::Inputs;
-use crate::adoption::{copies, keys, orphans, renaming, strays};
+use crate::adoption::{copies, deeds, keys, orphans, renaming, strays};
 use crate::holds::pace::{Clock, Time, ZERO, stands_still};
 use crate::marking::retry_above;
 use crate::runtime::{Host, Owned};
@@ -120,7 +120,14 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     let is_task = owned.spec.call.options.actor().is_none();
     let Some(marker) = state.marker.as_ref().filter(|it| is_task && must_ask(it)) else { return false };
     let Some(own) = marking::who_is_next(rt, task) else { return false };
-    let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
+    let mut chain: Vec<_> = marker.lineage.iter().map(|hop| hop.who.clone()).collect();
+    // Its launcher may have done more while it waited for its arguments.
+    if let Some(parent) = chain.last_mut().filter(|it| it.at.peer == rt.me)
+        && let Some(resets) = deeds::resets_by(rt, parent.at.ticket)
+    {
+        parent.fingerprint.resets = Some(resets);
+    }
+    chain.push(own);
     let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
     tell_launch(rt, marker.route.session, LaunchNotice::Asks(question));
     change_task(rt, task, |state| {

@@ -124,6 +124,9 @@ pub(crate) fn set_guards(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, 
 pub(super) fn replace_guards(rt: &mut Runtime<impl Host>, session: PeerId, guards: Vec<Guard>) {
     let mut old: BTreeMap<_, _> = rt.agent.guards.0.extract_if(.., |key, _| key.0 == session).collect();
     for guard in guards {
+        if rt.agent.limits.is_detached(session, guard.account) {
+            continue;
+        }
         let key = (session, guard.job);
         let (is_known, twins, told) = match old.remove(&key) {
             Some(old) if old.guard.leaves == guard.leaves => (true, old.twins, old.told),
@@ -139,8 +142,16 @@ pub(super) fn replace_guards(rt: &mut Runtime<impl Host>, session: PeerId, guard
 }
 
 pub(crate) fn end_guards(rt: &mut Runtime<impl Host>, session: PeerId) {
-    if rt.agent.guards.has_any_of(session) {
-        rt.agent.guards.0.retain(|key, _| key.0 != session);
+    end_guards_where(rt, |its, _| its == session)
+}
+
+/// For a job that has been paused for as long as it may.
+pub(crate) fn end_guards_for(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
+    end_guards_where(rt, |its, guard| (its, guard.account) == (session, job))
+}
+
+fn end_guards_where(rt: &mut Runtime<impl Host>, has_ended: impl Fn(PeerId, &Guard) -> bool) {
+    if rt.agent.guards.0.extract_if(.., |key, it| has_ended(key.0, &it.guard)).count() > 0 {
         newcomers::on_guards_changed(rt);
         review_twins(rt);
     }

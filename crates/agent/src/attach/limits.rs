@@ -10,10 +10,10 @@ use hopstep_protocol::debug::{AgentMessage, HoldCount, Notice, StepError, ToTrac
 use hopstep_protocol::{JobId, PeerId, Ticket};
 use hopstep_runtime::Runtime;
 
-use crate::adoption::launches;
+use crate::adoption::{launches, twin_jobs};
 use crate::attach::reservations;
 use crate::holds::showing;
-use crate::runtime::Host;
+use crate::runtime::{Host, Owned};
 use crate::send::{cancel_alarm, fail_step, notify, set_alarm, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, route_of, tasks_where};
 use crate::steps::fence::{self, Release};
@@ -67,7 +67,7 @@ fn account(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) -> Option<&
 
 fn production_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<(PeerId, JobId)> {
     let attempt = rt.executor.get(&ticket)?;
-    attempt.debug.marker().filter(|it| !it.is_own).map(|it| (it.route.session, attempt.spec.job))
+    attempt.debug.marker().filter(|it| !it.is_own).map(|it| (it.route.session, it.account(attempt.spec.job)))
 }
 
 pub(crate) fn begin_pause(rt: &mut Runtime<impl Host>, ticket: Ticket) {
@@ -80,7 +80,7 @@ pub(crate) fn begin_pause(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let account = subscription.accounts.entry(job).or_default();
     account.count(rt.now);
     let attempt = &rt.executor[&ticket];
-    let lineage = attempt.debug.marker().into_iter().flat_map(|it| it.lineage.iter());
+    let lineage = attempt.debug.marker().into_iter().flat_map(|it| it.lineage.iter().chain(&it.callers));
     account.above.extend(lineage.map(|hop| hop.who.at.peer).chain([attempt.owner]).chain(job.client()));
     if account.paused.insert(ticket) && account.paused.len() == 1 {
         review(rt, session, job);
@@ -206,8 +206,12 @@ pub(crate) fn detach(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
         }
     }
     releases::release_some(rt);
-    let is_production = |it: &hopstep_protocol::debug::Marker| it.route.session == session && !it.is_own;
-    for task in tasks_where(rt, |it| it.spec.job == job && it.debug.marker().is_some_and(is_production)) {
+    twin_jobs::end_guards_for(rt, session, job);
+    let is_its = |owned: &Owned| {
+        let marker = owned.debug.marker().filter(|it| it.route.session == session && !it.is_own);
+        marker.is_some_and(|it| it.account(owned.spec.job) == job)
+    };
+    for task in tasks_where(rt, is_its) {
         let Some(owned) = rt.owner.get(&task) else { continue };
         let tokens = owned.debug.token().into_iter().chain(follow::tokens_on_results(rt, task));
         for token in tokens.filter(|it| it.route.session == session).collect::<Vec<_>>() {

@@ -18,8 +18,9 @@ use crate::{attach, marking, subscriptions};
 pub type SavedMarker = (SessionRoute, bool);
 
 /// It holds the marker that the job's top-level task is to get.
-fn encode((route, passive): SavedMarker, is_own: bool) -> Bytes {
-    wire::encode_one(&Marker { passive, is_own, ..Marker::new(route) }).into()
+fn encode((route, passive): SavedMarker, top: Option<&Marker>) -> Bytes {
+    let (is_own, sponsor) = top.map(|it| (it.is_own, it.sponsor)).unwrap_or_default();
+    wire::encode_one(&Marker { passive, is_own, sponsor, ..Marker::new(route) }).into()
 }
 
 #[derive(Clone, Copy)]
@@ -158,8 +159,8 @@ pub(crate) fn saved_session(rt: &Runtime<impl Host>, job: JobId) -> Option<(Peer
 pub(crate) fn save_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Option<SavedMarker>) {
     if let Some(record) = rt.saved.debug_mut(JobId(task)) {
         record.marker = marker;
-        let is_own = rt.owner.get(&task).and_then(|top| top.debug.marker()).is_some_and(|it| it.is_own);
-        rt.host.ask_control(JobRequest::Mark(JobId(task), marker.map(|it| encode(it, is_own))));
+        let top = rt.owner.get(&task).and_then(|top| top.debug.marker());
+        rt.host.ask_control(JobRequest::Mark(JobId(task), marker.map(|it| encode(it, top))));
     }
 }
 

@@ -68,7 +68,8 @@ fn limit_of(rt: &Runtime<impl Host>, session: PeerId, job: JobId) -> Option<(Dur
 /// For a task that has just asked its session whether it may run.
 pub(crate) fn begin_wait(rt: &mut Runtime<impl Host>, task: TaskId) {
     let (job, marker) = (rt.owner[&task].spec.job, rt.owner[&task].debug.marker());
-    let Some(session) = marker.filter(|it| !it.is_own).map(|it| it.route.session) else { return };
+    let Some(marker) = marker.filter(|it| !it.is_own) else { return };
+    let (session, job) = (marker.route.session, marker.account(job));
     if limit_of(rt, session, job).is_some()
         && wait(rt, session, job).is_some_and(|it| it.asking.insert(task) && it.asking.len() == 1)
     {

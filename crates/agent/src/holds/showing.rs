@@ -158,6 +158,7 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
     }
     let (Some(attempt), Some(who)) = (rt.executor.get(&ticket), marking::who(rt, ticket)) else { return };
     let (job, marker) = (attempt.spec.job, attempt.debug.marker());
+    let account = marker.map_or(job, |it| it.account(job));
     let (origin, launchers) = (attempt.spec.call.options.origin.clone(), attempt.spec.lineage.clone());
     let (lineage, submitters, unattached) =
         marker.map(|it| (it.lineage.to_vec(), it.submitters.clone(), it.unattached)).unwrap_or_default();
@@ -173,6 +174,7 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
         paused,
         who,
         job,
+        account,
         lineage,
         submitters,
         origin,

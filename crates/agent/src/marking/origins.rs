@@ -4,9 +4,15 @@ use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Ancestor, Origin, Submission, Ticket};
 use hopstep_runtime::Runtime;
 
+use crate::adoption::deeds;
 use crate::runtime::Host;
+use crate::state::route_of;
 
 pub(crate) fn set_origin_of_job(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
+    // It blocks until its refs have values, so an attach has little to learn of it.
+    if route_of(rt, launch.by).is_some() {
+        deeds::note_outside_call(rt, launch.by, &launch.call);
+    }
     if let Some(parent) = rt.executor.debug_mut(launch.by).filter(|_| launch.by != Ticket::CLIENT) {
         let turn = parent.debug.count_submit();
         let function = rt.blobs.function_name(&launch.call).into();

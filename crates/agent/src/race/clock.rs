@@ -69,6 +69,8 @@ pub struct AttemptTime {
     pub(super) stalled: std::ops::Range<Duration>,
     /// Its worker has yet to hear of a change.
     pub(super) has_changed: bool,
+    /// What its worker was last told.
+    told: Pace,
     /// The lag that it gained here and that its threads have not met: before its code began, or by a replay's bound.
     pub(super) unmet_lag: Time,
     /// Its ordered requests.
@@ -287,6 +289,8 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if state.children.slowest().pace == Pace::Paused {
         state.time.come_near_pause();
     }
+    // A shared actor's threads serve production, so they keep the real time. Only a clock that it had is started again.
+    let is_shared = attempt.spec.call.options.life().is_some() && state.marker.is_none();
     let worker = match attempt.state {
         AttemptState::Running(worker) => Some(worker),
         // An unmarked task that only polls never says that it has started.
@@ -299,10 +303,12 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     };
     if let Some(worker) = worker
         && std::mem::take(&mut state.time.has_changed)
+        && (!is_shared || state.time.told != Pace::Normal)
     {
-        let Clock { pace, .. } = state.time.clock;
+        let pace = if is_shared { Pace::Normal } else { state.time.clock.pace };
+        state.time.told = pace;
         let lag = state.time.clock.lag(rt.now) - state.time.inherited - state.time.unmet_lag;
-        let is_near_pause = state.time.polls.is_some();
+        let is_near_pause = state.time.polls.is_some() && !is_shared;
         tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0, is_near_pause });
     }
     if worker.is_some() {

@@ -1,5 +1,7 @@
 //! The marker on the return path: asking a result's arbiter before user code sees the result.
 
+use std::time::Duration;
+
 use hopstep_protocol::debug::{AgentMessage, Reason, StepId, Token};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::Reply;
@@ -11,14 +13,18 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::marking;
 use crate::runtime::{Alarm, Host};
-use crate::send::{fail_step, report_waiting, tell_agent};
+use crate::send::{cancel_alarm, fail_step, report_waiting, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt};
 use crate::steps::halt::{Refusal, too_late};
 use crate::steps::{follow, halt, stops, stored};
 
 const CLIENT_READ: &str = "the result's first reader is a client that is not under `hopstep debug`";
 
+/// How long unmarked work waits for a client's answer. No eviction ends the silence of one that is suspended.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
+
 pub struct Claim {
+    objects: Vec<ObjectId>,
     /// How many answers each arbiter owes.
     unanswered: FxHashMap<PeerId, u32>,
     tokens: Vec<Token>,
@@ -78,6 +84,10 @@ pub(crate) fn must_claim_arguments(rt: &mut Runtime<impl Host>, ticket: Ticket) 
         return false;
     }
     rt.executor.prepare_again(ticket);
+    if arbiters.iter().any(|(_, arbiter)| *arbiter != rt.me) && rt.executor[&ticket].debug.marker().is_some()
+    {
+        change_attempt(rt, ticket, |state| state.is_claiming = true);
+    }
     claim(rt, arbiters, Reader::Arguments(ticket));
     true
 }
@@ -109,14 +119,34 @@ fn claim(rt: &mut Runtime<impl Host>, arbiters: Vec<(ObjectId, PeerId)>, reader:
     let mut unanswered = FxHashMap::default();
     let is_for_store =
         matches!(reader, Reader::Store(..) | Reader::Peer(Claimant { is_for_store: true, .. }, _));
+    let objects = arbiters.iter().map(|(id, _)| *id).collect();
+    let is_unmarked = attempt_of(rt, &reader)
+        .and_then(|it| rt.executor.get(&it))
+        .is_some_and(|it| it.debug.marker().is_none());
+    if is_unmarked && arbiters.iter().any(|(_, arbiter)| arbiter.is_guest() && *arbiter != rt.me) {
+        set_alarm(rt, crate::Alarm::Claim(claim), CLIENT_PATIENCE);
+    }
     for (object, arbiter) in arbiters {
         if !rt.peers.is_gone(arbiter) {
             *unanswered.entry(arbiter).or_default() += 1;
             tell_agent(rt, arbiter, AgentMessage::Claim { claim, object, is_for_store });
         }
     }
-    rt.agent.claims.insert(claim, Claim { unanswered, tokens: Vec::new(), reader });
+    rt.agent.claims.insert(claim, Claim { objects, unanswered, tokens: Vec::new(), reader });
     finish_claim(rt, claim);
+}
+
+/// The reader goes on. The claim stays, so that a step which a late answer brings fails, and lands in no later reader.
+pub(crate) fn stop_waiting(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(claim) = rt.agent.claims.get_mut(&key) else { return };
+    let (unanswered, objects) = (std::mem::take(&mut claim.unanswered), claim.objects.clone());
+    for id in &objects {
+        if rt.objects.get(id).is_some_and(|it| it.debug.token().is_none()) {
+            note_read(rt, *id);
+        }
+    }
+    finish_claim(rt, key);
+    rt.agent.claims.insert(key, Claim { objects, unanswered, tokens: Vec::new(), reader: Reader::Unknown });
 }
 
 pub(crate) fn arbitrate(rt: &mut Runtime<impl Host>, claimant: Claimant, id: ObjectId) {
@@ -221,6 +251,7 @@ fn finish_claim(rt: &mut Runtime<impl Host>, key: u64) {
         return;
     }
     let Some(Claim { tokens, reader, .. }) = rt.agent.claims.remove(&key) else { return };
+    cancel_alarm(rt, crate::Alarm::Claim(key));
     if let Reader::Peer(claimant, id) = reader {
         return answer_claim(rt, claimant, id, tokens.first().copied());
     }
@@ -284,6 +315,9 @@ fn prepare_reader(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, token: To
 }
 
 fn start_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, landing: Option<StepId>) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.is_claiming) {
+        change_attempt(rt, ticket, |state| state.is_claiming = false);
+    }
     if landing.is_some() {
         change_attempt(rt, ticket, |state| state.entry = Some((landing, Reason::Follow)));
     }

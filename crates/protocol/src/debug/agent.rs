@@ -336,6 +336,8 @@ pub enum AgentMessage {
         object: ObjectId,
         look: Look,
     },
+    /// Executor to owner, ahead of `Done`, and so on up while that is news.
+    Did(TaskId, super::Deed),
     /// To an adopter: the attempt has its arguments, and has used the refs that it had in place of these.
     AdoptedReads {
         task: TaskId,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AttemptAt, StepId, Who};
+use super::{AttemptAt, Deeds, StepId, Who};
 use crate::peer::Loan;
 use crate::{JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
@@ -29,6 +29,8 @@ pub struct Fingerprint {
     pub strays: Vec<Stray>,
     /// Only for an actor's instance, as the ancestor of a task. Its restart replaces none of its tasks.
     pub serves: Option<Served>,
+    /// Only for an ancestor at or below a retry: what it had done by the launch, if that may have reset any state.
+    pub resets: Option<Arc<Deeds>>,
 }
 
 /// The attempts for whose sake an actor has launched a task, outermost first: its callers, and the call or the
@@ -57,6 +59,8 @@ pub struct CallKey {
     pub hashed: BTreeSet<ObjectId>,
     /// A very large value is still being hashed, so a later key will tell.
     pub is_partial: bool,
+    /// An orphan's, so far.
+    pub deeds: Deeds,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +284,8 @@ pub enum LaunchNotice {
     KnownAs(Ticket, Vec<Who>),
     /// The digests of this attempt's launches since its last such notice.
     Launched(Ticket, Vec<u64>),
+    /// The last of these attempts, which is below the others, has done a `Deed::LentRef`.
+    LentRef(Vec<AttemptAt>),
     /// The task has ended before its attempt began.
     Withdrawn(TaskId),
     /// Only the latest version can be adopted.

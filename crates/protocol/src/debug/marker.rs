@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Fingerprint, LaunchFrame, Lineage, StepId, Submitters};
-use crate::{PeerId, TaskId, Ticket};
+use crate::{JobId, PeerId, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,12 +41,19 @@ pub struct Marker {
     pub wants_snapshot: bool,
     /// Its job was launched for the session. Any other is production, whose pauses may have a limit.
     pub is_own: bool,
+    /// The debugged job that has made its actor or submitted its job. That one's limit covers its pauses.
+    pub sponsor: Option<JobId>,
 }
 
 impl Marker {
     /// Whether it is below a retry, in its own job or in the one that submitted that.
     pub fn is_below_retry(&self) -> bool {
         self.lineage.has_retry() || self.submitters.last().into_iter().flatten().any(Who::may_repeat)
+    }
+
+    /// The job against whose limit it counts, given its own.
+    pub fn account(&self, job: JobId) -> JobId {
+        self.sponsor.unwrap_or(job)
     }
 
     pub fn new(route: SessionRoute) -> Self {
@@ -63,6 +70,7 @@ impl Marker {
             callers: Vec::new(),
             wants_snapshot: false,
             is_own: false,
+            sponsor: None,
         }
     }
 }

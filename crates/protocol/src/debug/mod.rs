@@ -3,6 +3,7 @@
 mod agent;
 mod anchor;
 mod catch;
+mod deeds;
 mod inspect;
 mod launches;
 mod lineage;
@@ -18,6 +19,7 @@ mod twin_jobs;
 pub use agent::*;
 pub use anchor::*;
 pub use catch::*;
+pub use deeds::*;
 pub use inspect::*;
 pub use launches::*;
 pub use lineage::*;

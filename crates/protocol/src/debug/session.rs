@@ -306,6 +306,8 @@ pub struct Stopped {
     pub who: Who,
     /// A debugged script has no job; it gives its own task id.
     pub job: JobId,
+    /// As `Marker::account`.
+    pub account: JobId,
     /// Outermost first.
     pub lineage: Vec<Arc<Hop>>,
     pub submitters: Submitters,

@@ -20,6 +20,22 @@ pub enum OfferDebug {
     Test(Vec<(PeerId, Catch)>),
 }
 
+impl OfferDebug {
+    /// Whether the worker tells of the files that the attempt changes: it may stop midway, or may adopt one that has.
+    pub fn watches_files(&self, spec: &crate::Spec, attempt: u32) -> bool {
+        let stops_later = |it: &Catch| it.moment != super::Moment::Start && it.keeps.is_none();
+        spec.call.options.actor().is_none()
+            && match self {
+                Self::Marked { .. } => true,
+                Self::Test(catches) => {
+                    catches.iter().any(|(_, catch)| stops_later(catch))
+                        || attempt > 1
+                        || spec.call.options.origin.as_ref().is_some_and(|it| it.retries().next().is_some())
+                }
+            }
+    }
+}
+
 /// Comes with a launch by a traced task, or by a client's thread inside `marking()`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaunchDebug {
@@ -156,6 +172,8 @@ pub enum FromTracer {
         object: ObjectId,
         look: Look,
     },
+    /// From an attempt whose offer `watches_files`.
+    Did(Ticket, super::Deed),
     /// Its next request is for a future, which it does not wait for yet.
     MakesFuture(Ticket),
     /// It now waits for a future, or may do so in a way that the runtime cannot see.

@@ -11,6 +11,8 @@ use crate::{JobId, Origin};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guard {
     pub job: JobId,
+    /// As `Marker::account`.
+    pub account: JobId,
     pub origin: Origin,
     /// Of its top-level call. Empty if that had ended before the session came.
     pub leaves: Leaves,

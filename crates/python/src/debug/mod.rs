@@ -4,6 +4,7 @@ pub mod actors;
 pub mod clients;
 pub mod clock;
 pub mod confined;
+mod deeds;
 pub mod gate;
 pub mod names;
 pub mod script;
@@ -177,6 +178,7 @@ pub struct Threads {
     /// While the task's function runs, and otherwise 0.
     own: AtomicUsize,
     has_begun: AtomicBool,
+    watches_files: AtomicBool,
     rare: OnceLock<Box<Mutex<Rare>>>,
 }
 
@@ -305,6 +307,10 @@ pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResul
 }
 
 fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
+    let watches_files = offer.debug.as_ref().is_some_and(|it| it.watches_files(&offer.spec, offer.attempt));
+    if watches_files && !confined::is_confined() {
+        deeds::watch_files(function.py());
+    }
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => {

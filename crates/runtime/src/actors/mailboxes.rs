@@ -274,10 +274,18 @@ pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let Some((request, aside)) = mailbox.request else { return };
     let (mut letters, mut bytes, is_idle) = (Vec::new(), 0, mailbox.delivered.is_empty());
     // A call that still lacks something holds back only those from the same peer.
-    let (mut slow_callers, mut passed) = (Vec::new(), Vec::new());
+    let (mut slow_callers, mut passed, mut readers) = (Vec::new(), Vec::new(), Vec::new());
     while let Some(&ticket) = mailbox.waiting.front().filter(|_| letters.len() < MOST_LETTERS) {
         if let Some(attempt) = rt.executor.get(&ticket) {
             if attempt.state != AttemptState::Preparing(0) && !slow_callers.contains(&attempt.owner) {
+                slow_callers.push(attempt.owner);
+            }
+            // Its claim to be a result's first reader must come as it starts, and not from behind other calls.
+            if attempt.reads_marked_result() && !slow_callers.contains(&attempt.owner) {
+                if mailbox.delivered.len() + readers.len() >= mailbox.concurrency as usize {
+                    break;
+                }
+                readers.push(ticket);
                 slow_callers.push(attempt.owner);
             }
             if slow_callers.contains(&attempt.owner) {
@@ -301,12 +309,14 @@ pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
         mailbox.waiting.pop_front();
     }
     passed.into_iter().rev().for_each(|call| mailbox.waiting.push_front(call));
-    if letters.is_empty() && mailbox.withdrawn.is_empty() {
+    let (instance, worker, withdrawn) =
+        (mailbox.instance, mailbox.worker, std::mem::take(&mut mailbox.withdrawn));
+    let has_mail = !letters.is_empty() || !withdrawn.is_empty();
+    mailbox.request.take_if(|_| has_mail);
+    readers.into_iter().for_each(|call| _ = agent::claims_arguments(rt, call));
+    if !has_mail {
         return;
     }
-    mailbox.request = None;
-    let (worker, withdrawn) = (mailbox.worker, std::mem::take(&mut mailbox.withdrawn));
-    let instance = mailbox.instance;
     agent::delivering(rt, instance, &mut letters, is_idle);
     let payloads = letters.iter().flat_map(|letter| letter.deps.iter().chain([&letter.spec.call.args]));
     payloads.flat_map(|payload| &payload.refs).for_each(|id| objects::grant(rt, worker, *id));

@@ -135,9 +135,7 @@ pub fn note_freed(rt: &mut Runtime<impl Host>, id: ObjectId) {
 pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     match rt.executor[&ticket].spec.call.options.actor() {
         Some(&Part::Method(actor)) => {
-            if !agent::claims_arguments(rt, ticket) {
-                rt.actors.changed.insert(actor);
-            }
+            rt.actors.changed.insert(actor);
             true
         }
         Some(Part::Life(life)) if life.is_detached => {

@@ -32,6 +32,7 @@ hooks! {
     // What a later attach could not find out.
     notes {
         fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> <H::Agent as Records>::Task;
+        fn uses_actor(rt: &mut Runtime<H>, by: Ticket, call: &Call);
         fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId);
         #[cfg(feature = "debugger")]
         fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId);
@@ -113,6 +114,8 @@ hooks! {
     fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer)
         where rt.agent.has_catches() || rt.agent.may_have_touched(offer.ticket);
+    /// A saved job's next owner has taken the attempt over.
+    fn taken_over(rt: &mut Runtime<H>, ticket: Ticket) where rt.agent.may_have_touched(ticket);
     fn started(rt: &mut Runtime<H>, ticket: Ticket) where rt.agent.may_have_touched(ticket);
     fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration
         where rt.agent.may_have_touched(ticket);
@@ -239,8 +242,12 @@ pub trait Records: Default {
 pub trait DebugTask: Default {
     /// A pause holds up its result.
     fn is_held(&self) -> bool;
-    /// The debugger has had a part in it, so it gets no backup.
+    /// The debugger has a record of it, if only a clock. That alone changes neither where nor how often it runs.
     fn is_touched(&self) -> bool;
+    /// It can stop at any instant, and its session decides what becomes of its attempts.
+    fn is_marked(&self) -> bool;
+    /// It gets no backup: it is marked, is held, or may still move on the word of a session that has ended.
+    fn must_run_alone(&self, now: Duration) -> bool;
     /// Its deadline stands still. The agent calls `owner::watch_deadline` when that ends.
     fn is_deadline_held(&self) -> bool;
 }
@@ -250,8 +257,9 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
-    /// The debugger has had a part in it.
+    /// As for a task.
     fn is_touched(&self) -> bool;
+    fn is_marked(&self) -> bool;
     fn has_own_pause(&self) -> bool;
     /// It, a descendant or a task that it waits for is paused.
     fn has_pause(&self) -> bool;

@@ -85,6 +85,16 @@ impl DebugTask for () {
     }
 
     #[inline]
+    fn is_marked(&self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn must_run_alone(&self, _: std::time::Duration) -> bool {
+        false
+    }
+
+    #[inline]
     fn is_deadline_held(&self) -> bool {
         false
     }
@@ -103,6 +113,11 @@ impl DebugAttempt for () {
 
     #[inline]
     fn is_touched(&self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn is_marked(&self) -> bool {
         false
     }
 

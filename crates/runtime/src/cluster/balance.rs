@@ -291,7 +291,7 @@ pub fn balance_load(rt: &mut Runtime<impl Host>) {
     }
     cells::watch(rt);
     let load = own_load(rt);
-    if load.deferred > 0 || rt.lanes.has_production_queue() {
+    if load.deferred > 0 || rt.lanes.has_queue() {
         waiting::watch_queues(rt);
     }
     if rt.now < rt.balance.next_look {

@@ -61,6 +61,8 @@ pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
         all.sort_by_key(|backlog| std::cmp::Reverse(backlog.runnable));
     }
     load.backlogs.extend(all);
+    // Marked work fills the slots as others see them, so that it spreads. Its queue keeps no production out.
+    load.runnable += rt.lanes.marked_runnable().min(rt.slots.saturating_sub(load.runnable));
     load
 }
 

@@ -12,6 +12,7 @@ use hopstep_protocol::{PeerId, Ticket};
 use super::balance::QUEUE_PER_SLOT;
 use super::load::own_load;
 use super::moves::ASK_EVERY;
+use crate::agent::DebugAttempt;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor};
 
@@ -40,29 +41,33 @@ pub(super) fn watch_queues(rt: &mut Runtime<impl Host>) {
     }
 }
 
-/// The undebugged attempts that could go to another node, and have waited this long.
+/// The attempts that could go to another node, and have waited this long. One that an engineer awaits stays.
 pub(super) fn movable(
     rt: &Runtime<impl Host>,
     age: Duration,
 ) -> impl Iterator<Item = (Ticket, PeerId, Shape)> {
     let most = 2 * (QUEUE_PER_SLOT * rt.slots) as usize;
-    let queued = rt.lanes.production_queues().flat_map(move |queue| queue.iter().take(most));
+    let queued = rt.lanes.queues().flat_map(move |queue| queue.iter().take(most));
     queued.chain(rt.executor.short_of_memory(most)).filter_map(move |ticket| {
         let attempt = &rt.executor[&ticket];
         let is_free = attempt.leeway == Leeway::PassOn && attempt.spec.call.options.node.is_none();
         let is_free =
             is_free && crate::resources::are_elsewhere(rt, &attempt.spec.call.options.process().resources);
-        let is_due = is_free && attempt.lane().is_production() && rt.now >= attempt.arrived + age;
+        let is_due = is_free && !attempt.debug.is_awaited() && rt.now >= attempt.arrived + age;
         is_due.then(|| (ticket, attempt.owner, Shape::of(&attempt.spec)))
     })
 }
 
 pub fn tell_owners(rt: &mut Runtime<impl Host>) {
     // Any other node would have to start a process too.
-    let starting = executor::busy_in_production(rt).filter(|(_, it)| it.readiness != Readiness::Ready);
-    let starting: Vec<_> = starting.map(|(_, worker)| worker.profile.client).collect();
+    let starting =
+        rt.lanes.busy().iter().map(|id| &rt.workers[id]).filter(|it| it.readiness != Readiness::Ready);
+    let starting: Vec<_> = starting.map(|worker| (worker.lane, worker.profile.client)).collect();
+    let awaits_no_start = |(ticket, _, shape): &(Ticket, PeerId, Shape)| {
+        !starting.contains(&(rt.executor[ticket].lane(), shape.client))
+    };
     let mut counts = BTreeMap::<_, u32>::new();
-    for (_, owner, shape) in movable(rt, LONG_WAIT).filter(|(.., shape)| !starting.contains(&shape.client)) {
+    for (_, owner, shape) in movable(rt, LONG_WAIT).filter(awaits_no_start) {
         *counts.entry((owner, shape)).or_default() += 1;
     }
     let (load, mut before) = (own_load(rt), std::mem::take(&mut rt.waiting.seen));
@@ -77,7 +82,7 @@ pub fn tell_owners(rt: &mut Runtime<impl Host>) {
         rt.send(owner, Message::Moves(MoveMessage::Waiting(shape, 0)));
     }
     rt.waiting.is_watching = false;
-    if load.deferred > 0 || rt.lanes.has_production_queue() {
+    if load.deferred > 0 || rt.lanes.has_queue() {
         watch_queues(rt);
     }
 }

@@ -192,7 +192,7 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share, last_census: &mut Op
     let mut census = census.unwrap_or_else(|| Census::take(rt, share));
     debug_assert_eq!(census.usage, usage_of(rt, lane, share.is_low));
     let attempt = &rt.executor.attempts[&ticket];
-    let must_claim = reads_marked_result(attempt);
+    let must_claim = attempt.reads_marked_result();
     let mut spot = find_spot(rt, attempt, history, share, &census, attempt.debug.is_awaited());
     if spot.is_none() && running::is_shared(rt, attempt) && may_be_deadlocked(rt, lane, attempt.spec.depth) {
         spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &census, true);
@@ -388,7 +388,7 @@ fn find_spot<H: Host>(
 fn may_queue_in_worker(attempt: &Attempt<impl Records>) -> bool {
     attempt.lane().is_production()
         && attempt.spec.call.options.process().memory == 0
-        && !reads_marked_result(attempt)
+        && !attempt.reads_marked_result()
         && !has_large_inputs(attempt)
 }
 
@@ -492,9 +492,11 @@ impl Worker {
     }
 }
 
-/// Such an attempt is not offered early, because its claim must come at the moment when it starts.
-fn reads_marked_result(attempt: &Attempt<impl Records>) -> bool {
-    attempt.deps.iter().flatten().any(|value| value.arbiter().is_some())
+impl<A: Records> Attempt<A> {
+    /// Such an attempt is not offered early, because its claim must come at the moment when it starts.
+    pub(crate) fn reads_marked_result(&self) -> bool {
+        self.deps.iter().flatten().any(|value| value.arbiter().is_some())
+    }
 }
 
 /// Such an attempt is not offered early, because every offer copies its inputs, and one that is taken back is

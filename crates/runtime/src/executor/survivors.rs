@@ -1,7 +1,7 @@
 //! A saved job's top-level task outlives the node that owned it, so that the job does not start again.
 //!
 //! Its executor asks the control group who owns the job now, and offers the attempt there (`saved::heirs`). Only a job's
-//! owner can save a result, so there is still one. Work that the debugger has touched is left to its own adoption.
+//! owner can save a result, so there is still one. Marked work is left to the debugger's own adoption.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use super::attempts::{self, refs_in};
 use super::{deadlines, slots};
 use crate::agent::DebugAttempt;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects, owner, survey};
+use crate::{Host, Runtime, agent, objects, owner, survey};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 /// The result of a shorter attempt is not worth two more messages.
@@ -48,7 +48,7 @@ fn may_survive(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempt = &rt.executor[&ticket];
     attempt.spec.depth == 0
         && attempt.spec.job.client().is_none()
-        && !attempt.debug.is_touched()
+        && !attempt.debug.is_marked()
         && !attempt.is_job_over
 }
 
@@ -187,4 +187,5 @@ pub fn hand_survivor_to(
     }
     attempts::add_refs(rt, ticket, loans.iter().map(|loan| loan.object));
     attempts::change_owner(rt, ticket, heir, (job.0, attempt));
+    agent::taken_over(rt, ticket);
 }

@@ -3,7 +3,7 @@
 //! The backup becomes the task's current attempt, and the original is only remembered here. If the original's node
 //! speaks first, the two change places. Either way the owner takes one verdict, so the ref has one value.
 //!
-//! Work that the debugger has touched gets no backup, and marking a task withdraws one. An attach marks every
+//! Work that is marked or held gets no backup, and marking a task withdraws one. An attach marks every
 //! ancestor of a stop at its owner before that stop is shown, so no shown stop has a backup above it.
 
 use std::time::Duration;
@@ -67,9 +67,9 @@ impl Backups {
 
 impl<A: Records> Owned<A> {
     /// The node that runs it, if it may have a backup. A task of several slots may fit nowhere else.
-    fn node_to_back_up(&self) -> Option<PeerId> {
+    fn node_to_back_up(&self, now: Duration) -> Option<PeerId> {
         let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
-        let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.is_touched();
+        let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.must_run_alone(now);
         let is_free = is_free && options.actor().is_none() && options.process().resources.is_empty();
         (is_free && !self.cancelled && self.retries_used < options.max_retries).then_some(node)
     }
@@ -88,7 +88,9 @@ pub fn look_at_executors(rt: &mut Runtime<impl Host>) {
     let mut nodes = Vec::new();
     if rt.owner.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
         match rt.owner.tasks.len() {
-            ..=MAX_VISITED => nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up())),
+            ..=MAX_VISITED => {
+                nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up(rt.now)))
+            }
             _ => nodes.extend(crate::cluster::cells::all_near(rt)),
         }
         nodes.retain(|node| *node != rt.me);
@@ -108,7 +110,7 @@ pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
     if node == rt.me {
         return;
     }
-    let its = rt.owner.tasks.iter().filter(|(_, owned)| owned.node_to_back_up() == Some(node));
+    let its = rt.owner.tasks.iter().filter(|(_, owned)| owned.node_to_back_up(rt.now) == Some(node));
     let mut tasks: Vec<_> =
         its.map(|(task, _)| *task).filter(|it| !rt.owner.backups.originals.contains_key(it)).collect();
     tasks.sort_unstable();
@@ -164,7 +166,7 @@ pub fn take_over_attempt(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId
     };
     let newer = owned.peer();
     // The verdicts of the two must not be taken for each other.
-    if owned.debug.is_touched() || newer == Some(node) && attempt == owned.attempt {
+    if owned.debug.is_marked() || newer == Some(node) && attempt == owned.attempt {
         return false;
     }
     let last = rt.owner.backups.last_attempt(task, owned.attempt).max(attempt);

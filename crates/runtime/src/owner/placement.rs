@@ -352,8 +352,7 @@ pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let unstarted = (node != rt.me && run.asks_to_start()).then_some((node, run.attempt));
     rt.owner.tasks.entry(task).and_modify(|owned| owned.unstarted = unstarted);
     let lane = (!is_marked).then_some(LaneId::Client(run.spec.call.options.tenant.client));
-    // A debugger's orders about a marked task count on its having arrived.
-    if run.spec.call.args.bytes.len() > large_arguments::LARGE_BYTES && node != rt.me && !is_marked {
+    if run.spec.call.args.bytes.len() > large_arguments::LARGE_BYTES && node != rt.me {
         large_arguments::send_run(rt, node, run);
     } else {
         outbox::send_for(rt, lane, node, Message::Run(run));

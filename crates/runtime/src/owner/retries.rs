@@ -64,10 +64,10 @@ pub fn inherit_retries(rt: &mut Runtime<impl Host>, task: TaskId, used: u32) {
     rt.owner.tasks.entry(task).and_modify(|it| it.retries_used = used.min(it.spec.call.options.max_retries));
 }
 
-/// The debugger finds a touched task's attempts by itself, and its steps must not wait for a silent owner.
+/// The debugger finds a marked task's attempts by itself, and its steps must not wait for a silent owner.
 pub(super) fn announce_retry(rt: &mut Runtime<impl Host>, task: TaskId) {
     let owners = tell_later_owners(rt, task);
-    if let Some(owned) = rt.owner.tasks.get(&task).filter(|it| !owners.is_empty() && !it.debug.is_touched()) {
+    if let Some(owned) = rt.owner.tasks.get(&task).filter(|it| !owners.is_empty() && !it.debug.is_marked()) {
         rt.owner.unheard.insert(task, (owned.attempt, owners));
     }
 }

@@ -14,7 +14,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::choice::Avoided;
 use super::{Deadline, aborts, backups, deadlines, inherited, joins, placement, retries, rushes, unfit};
-use crate::agent::{DebugTask, Records};
+use crate::agent::Records;
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
 use crate::timers::Alarm;
@@ -182,7 +182,6 @@ impl<A: Records> Owned<A> {
     fn goes_again_free(&mut self, lost: PeerId) -> bool {
         self.unstarted.take() == Some((lost, self.attempt))
             && !self.cancelled
-            && !self.debug.is_touched()
             && self.spec.call.args.bytes.len() < HARMLESS_BYTES
             && self.avoided.get_or_insert_default().note_unreached()
     }
@@ -270,6 +269,9 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     let (by, task) = (launch.by, launch.call.task);
     executor::note_started(rt, by);
     if launch.call.options.actor().is_some() {
+        if by != Ticket::CLIENT {
+            agent::uses_actor(rt, by, &launch.call);
+        }
         return crate::actors::launch(rt, worker, launch);
     }
     let debug = agent::new_task(rt, by, &launch.call);

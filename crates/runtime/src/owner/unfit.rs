@@ -81,7 +81,7 @@ pub(super) fn parks(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outcome) 
         && saved::condition_behind(error).is_some_and(|it| it == "VersionMismatchError");
     let owned =
         rt.owner.tasks.get_mut(&task).filter(|it| may_wait && matches!(it.state, OwnedState::Sent(_)));
-    let Some(owned) = owned.filter(|it| !it.cancelled && !it.debug.is_touched()) else { return false };
+    let Some(owned) = owned.filter(|it| !it.cancelled && !it.debug.is_marked()) else { return false };
     owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
     owned.has_strays |= !owned.trails.is_empty();
     if choice::has_untried_node(rt, &rt.owner[&task]) {

@@ -688,7 +688,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
     } else if let Some(end) = rt.timers.due(Alarm::CancelledJob(job)).filter(|_| is_cancelled) {
         rt.saved.postponed.push((job, end + CANCEL_SKEW));
         rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
-    } else if takeovers > 0 && !rt.owner[&task].debug.is_touched() {
+    } else if takeovers > 0 && !rt.owner[&task].debug.is_marked() {
         // The job may have ended in time, however long its next owner has taken to come.
         let left = owner::time_left(rt, task).map(|left| left.saturating_sub(OFFER_PATIENCE));
         left.into_iter().for_each(|left| owner::set_time_left(rt, task, left));

@@ -1,6 +1,7 @@
 //! Retries of marked work, and how they get a paused task back in place of running it again.
 
 pub(crate) mod copies;
+mod deeds;
 pub(crate) mod fates;
 pub(crate) mod launches;
 pub(crate) mod orphans;

@@ -160,6 +160,7 @@ impl Engine {
         timeout: Option<Duration>,
     ) -> Result<()> {
         let stop = self.stops.usable(from)?;
+        self.check_may_step(&stop)?;
         let (motion, frame) = motion.and_frame();
         let goal = match &motion {
             Motion::Continue | Motion::Onward | Motion::AllowOnward | Motion::Outer(..) => {

@@ -49,6 +49,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         paused: Paused { stop, reason, step, frames, args: String::new(), call: None },
         who: who.clone(),
         job: JOB,
+        account: JOB,
         lineage: ancestors.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect(),
         submitters: Default::default(),
         origin: None,

@@ -241,6 +241,7 @@ fn a_client_sends_its_guards_ahead_of_a_retry() {
     let (origin, leaves, started, tasks) = Default::default();
     let guards = vec![Guard {
         job: JobId::saved(b"old"),
+        account: JobId::saved(b"old"),
         origin,
         leaves,
         started,

@@ -519,7 +519,15 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
     let (origin, (leaves, started, tasks)) = (Origin::clone(&submitted_by(task, 1)), Default::default());
     word(
         &mut scene,
-        vec![Guard { job: old, origin, leaves, started, tasks, standstill: Default::default() }],
+        vec![Guard {
+            job: old,
+            account: old,
+            origin,
+            leaves,
+            started,
+            tasks,
+            standstill: Default::default(),
+        }],
     );
     let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
     (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
@@ -606,7 +614,7 @@ fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_d
             if let Some((job, mut leaves)) = leaves {
                 leaves.extend((!is_equal).then_some(0));
                 let (origin, (started, tasks, standstill)) = (Origin::clone(&paused), Default::default());
-                let guards = vec![Guard { job, origin, leaves, started, tasks, standstill }];
+                let guards = vec![Guard { job, account: job, origin, leaves, started, tasks, standstill }];
                 let command = Debug::Command(Command::Guard { id: 0, guards });
                 scene.node.on_message(SESSION, Message::Debug(Box::new(command)));
             }
@@ -631,7 +639,10 @@ fn starts_beside_its_paused_retry(marked_by: Option<PeerId>, has_ended: bool) ->
         let (job, (origin, leaves, started, tasks, standstill)) = (JobId::saved(b"any"), Default::default());
         tell(
             from,
-            Command::Guard { id: 0, guards: vec![Guard { job, origin, leaves, started, tasks, standstill }] },
+            Command::Guard {
+                id: 0,
+                guards: vec![Guard { job, account: job, origin, leaves, started, tasks, standstill }],
+            },
         );
         tell(from, Command::Configure(Config { version: 1, sole, ..Config::default() }));
     }

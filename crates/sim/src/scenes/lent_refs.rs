@@ -44,6 +44,7 @@ fn hear_the_verdict() -> (Scene, TaskId) {
         marker: Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE }))),
     };
     scene.node.on_message(PARENTS, Message::Run(run));
+    scene.node.on_message(PARENTS, Message::Start(task, 1));
     scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
     let (worker, by) = scene.offered();
     scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());

@@ -236,7 +236,9 @@ impl Worker {
         let (ticket, call) = (offer.ticket, &offer.spec.call);
         let script = Value::of(&call.args).number;
         let (session, entry) = match offer.debug.as_deref() {
-            Some(OfferDebug::Test(catches)) if cx.plan.scripts[script].audience != Audience::Nobody => {
+            Some(OfferDebug::Test(catches))
+                if cx.plan.scripts[script].audience != Audience::Nobody && !catches.is_empty() =>
+            {
                 let (session, catch) = &catches[0];
                 cx.oracle.note_matched(script);
                 self.process.report(FromTracer::Matched { ticket, session: *session, catch: catch.id });

@@ -2,7 +2,7 @@
 //!
 //! | an orphan of the launch's function has | the launch |
 //! |---|---|
-//! | the same key | adopts it |
+//! | the same key | adopts it, unless somebody could tell (`deeds`) |
 //! | another key, and the launch repeats one of its known siblings | runs |
 //! | any other key, so the launch may be its twin | waits while the orphan is paused, and a little longer |
 
@@ -16,6 +16,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
+use crate::engine::adoption::deeds;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
 use crate::engine::peer_waits::Heard;
 use crate::limits::{REPORT_TWIN_AFTER, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
@@ -117,6 +118,7 @@ impl Engine {
             LaunchNotice::Found(rival) => self.retries.rivals.note_found(rival),
             LaunchNotice::KnownAs(ticket, chain) => self.retries.fates.note_adoption(at(ticket), chain),
             LaunchNotice::Launched(ticket, digests) => self.retries.siblings.note(at(ticket), digests),
+            LaunchNotice::LentRef(chain) => chain.into_iter().for_each(|at| self.retries.lenders.insert(at)),
             LaunchNotice::Withdrawn(task) => self.forget_launches(|owner, its| (owner, its) == (from, task)),
             LaunchNotice::OrphanKey { ticket, version, key, is_running } => {
                 self.on_orphan_key(at(ticket), version, key, is_running)
@@ -181,6 +183,7 @@ impl Engine {
         let mut is_answered = vec![false; waiting.len()];
         for index in first.into_iter().chain(rest) {
             let launch = &mut waiting[index];
+            self.end_undone_orphans(launch);
             let decision = self.decide(launch, &in_hand, is_anothers_turn);
             let clearance = self.act_on(launch, decision, &in_hand);
             is_answered[index] = clearance.is_some();
@@ -244,6 +247,21 @@ impl Engine {
         }
     }
 
+    fn end_undone_orphans(&mut self, launch: &Launch) {
+        if launch.question.chain.iter().all(|who| who.fingerprint.resets.is_none()) {
+            return;
+        }
+        let chain = self.retries.fates.chain(&launch.question.chain);
+        let is_news = |it: &&Candidate| {
+            let key = it.orphan.key.as_ref().filter(|_| !it.orphan.is_undone);
+            key.is_some_and(|(_, key)| deeds::is_undone(&it.chain, key, &chain))
+        };
+        for at in Vec::from_iter(self.candidates(launch, &chain).iter().filter(is_news).map(|it| it.at)) {
+            let is_undone = self.end_unless_adopted(at);
+            self.retries.orphans.all.entry(at).and_modify(|orphan| orphan.is_undone = is_undone);
+        }
+    }
+
     fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
         match self.judge(&launch.question.chain) {
             Disposition::Counts => {}
@@ -288,7 +306,10 @@ impl Engine {
             };
             let is_taken = old.iter().any(|who| is_promised(who.at)) || self.has_promise_below(*at);
             let values_due = launch.asked_at + TWIN_PATIENCE;
-            match old_key.compare(key) {
+            let would_show = orphan.is_undone
+                || deeds::is_undone(old, old_key, &chain)
+                || self.may_be_held_by_others(old, &chain);
+            match if would_show { Comparison::Different } else { old_key.compare(key) } {
                 Comparison::Equal(_)
                     if is_taken || only_in_place && !self.retries.siblings.is_in_place(old, &chain) =>
                 {
@@ -383,7 +404,13 @@ impl Engine {
                 if !std::mem::replace(&mut orphan.is_relaunched, true) {
                     let stop = orphan.stop.clone();
                     self.tell_launch(at.peer, LaunchCommand::Relaunched(at.ticket));
-                    self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} with other arguments"));
+                    let why = self.why_relaunched(launch, at);
+                    self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} {why}"));
+                    let (fates, orphan) = (&self.retries.fates, &self.retries.orphans.all[&at]);
+                    let (old, new) = (orphan.chain(at, fates), fates.chain(&launch.question.chain));
+                    if deeds::resets(&old, &new).next().is_some() {
+                        self.end_unless_adopted(at);
+                    }
                 }
             }
             Decision::Relative(stop, until) => {
@@ -398,6 +425,18 @@ impl Engine {
             }
         }
         None
+    }
+
+    fn why_relaunched(&self, launch: &Launch, at: AttemptAt) -> &'static str {
+        let (fates, orphan) = (&self.retries.fates, &self.retries.orphans.all[&at]);
+        let (old, new) = (orphan.chain(at, fates), fates.chain(&launch.question.chain));
+        if orphan.key.as_ref().is_some_and(|(_, key)| deeds::is_undone(&old, key, &new)) {
+            "after using an actor, or emptying a file, that the paused task may have changed"
+        } else if self.may_be_held_by_others(&old, &new) {
+            "while an actor or a saved job may hold the paused task's ref"
+        } else {
+            "with other arguments"
+        }
     }
 
     fn review_at(&mut self, time: Option<Duration>) {

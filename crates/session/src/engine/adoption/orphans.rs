@@ -53,6 +53,8 @@ pub(crate) struct Orphan {
     pub is_superseded: bool,
     /// The user has heard that a launch waits for it.
     pub is_relaunched: bool,
+    /// The retry may have wiped out its work so far, so it runs no other line.
+    pub is_undone: bool,
 }
 
 pub(crate) struct Promise {
@@ -83,6 +85,7 @@ impl Orphan {
             stand_ins: BTreeSet::new(),
             is_superseded: false,
             is_relaunched: false,
+            is_undone: false,
         }
     }
 

@@ -16,8 +16,9 @@ use crate::engine::adoption::orphans::Orphans;
 use crate::engine::adoption::rivals::Rivals;
 use crate::engine::adoption::strays::Strays;
 use crate::engine::adoption::twins::Siblings;
+use crate::engine::recent::Recent;
 use crate::engine::steps::Step;
-use crate::limits::{MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
+use crate::limits::{MAX_LATELY_PAUSED, MAX_LENDERS, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
 use crate::{EventKind, Stop};
 
 /// An attempt that is over, as its owner reports it.
@@ -39,6 +40,8 @@ pub(crate) struct Retries {
     pub siblings: Siblings,
     pub rivals: Rivals,
     pub dropped: Strays,
+    /// The attempts at or below which an unfinished ref has been given to an actor or a saved job.
+    pub lenders: Recent<AttemptAt, MAX_LENDERS>,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
     /// As the subscribers were last told.
@@ -108,6 +111,7 @@ impl Engine {
         let stepping = self.stops_in_steps(STEPPING_TWIN_PATIENCE);
         let lately = self.retries.lately.iter().rev().map(|(at, stop)| (stop, Some(*at + TWIN_PATIENCE)));
         let lately = lately.take_while(|(_, until)| Some(self.now) < *until);
+        let lately = lately.filter(|(stop, _)| !self.limits.has_expired(stop.raw.account));
         self.stops.held().map(|stop| (stop, None)).chain(stepping).chain(lately)
     }
 

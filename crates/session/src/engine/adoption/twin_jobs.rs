@@ -150,7 +150,8 @@ impl Engine {
         let equal = self.twins_of(job).flat_map(|it| if is_debugged { &it.started } else { &it.equal });
         let equal = equal.copied().collect();
         let standstill = Standstill { equal, paused: BTreeMap::new() };
-        Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new(), standstill }
+        let (account, leaves) = (stop.raw.account, leaves.unwrap_or_default());
+        Guard { job, account, origin, leaves, started, tasks: BTreeSet::new(), standstill }
     }
 
     fn twins_of(&self, job: JobId) -> impl Iterator<Item = &Twins> {

@@ -43,10 +43,11 @@ impl Limits {
 
     /// Or an attach would start the count again.
     pub fn check(&self, job: JobId) -> Result<()> {
-        match self.expired.all().contains(&job) {
-            true => Err(used_up(job)),
-            false => Ok(()),
-        }
+        if self.has_expired(job) { Err(used_up(job)) } else { Ok(()) }
+    }
+
+    pub fn has_expired(&self, job: JobId) -> bool {
+        self.expired.all().contains(&job)
     }
 
     fn of(&mut self, job: JobId) -> &mut Limited {
@@ -94,6 +95,7 @@ impl Engine {
         self.limits.expired.insert(job);
         self.limits.forget_hold(job);
         self.attached.remove(&job);
+        self.retries.note_change();
         let whose = if is_nodes { format!("{}'s --max-hold", who.node) } else { "its catch's hold".into() };
         let detail = format!(
             "job {job} has been paused for {} s in all, which is {whose}: {} runs on, and the job is detached",
@@ -101,10 +103,11 @@ impl Engine {
             who.function
         );
         self.event(EventKind::HoldExpired, Some(who.task), Some(who.node), detail);
-        for stop in self.stops.matching(|stop| stop.job == job) {
+        for stop in self.stops.matching(|stop| stop.raw.account == job) {
             self.give_back(stop.key, Error::StopRefused, used_up(job).to_string());
         }
-        let steps = self.steps.iter().filter(|(_, step)| step.origin().is_some_and(|it| it.job == job));
+        let steps =
+            self.steps.iter().filter(|(_, step)| step.origin().is_some_and(|it| it.raw.account == job));
         for id in steps.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.fail_step(id, used_up(job));
         }

@@ -66,7 +66,7 @@ impl Engine {
             let step = stop.step.unwrap_or_else(|| StepId(self.next_serial()));
             return self.move_unseen(from, id, Motion::AllowOnward, step);
         }
-        if let Err(refusal) = self.limits.check(stop.job) {
+        if let Err(refusal) = self.limits.check(stop.raw.account) {
             self.pass(&stop);
             return self.fail_landing(&stop, refusal);
         }

@@ -1,0 +1,93 @@
+//! Keeping each attempt's `Deeds`. A deed goes up the tree as a result would, and ahead of it.
+//!
+//! Any attempt may be caught later, so unmarked work tells of actors too. Only a worker that has been asked to
+//! tells of files.
+
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{AgentMessage, AttemptAt, Deed, Deeds, LaunchNotice, Notice};
+use hopstep_protocol::{Call, ObjectId, TaskId, Ticket};
+use hopstep_runtime::{DebugAttempt, Runtime};
+
+use crate::runtime::Host;
+use crate::send::{relay, tell_agent};
+use crate::{adoption, marking};
+
+fn own(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&Arc<Deeds>> {
+    rt.executor.get(&ticket)?.debug.past.as_ref()?.deeds.as_ref()
+}
+
+pub(crate) fn note_deed(rt: &mut Runtime<impl Host>, by: Ticket, deed: Deed) {
+    let attempt = rt.executor.debug_mut(by).filter(|_| by != Ticket::CLIENT);
+    let Some(attempt) = attempt.filter(|it| it.spec.call.options.actor().is_none()) else { return };
+    if !Arc::make_mut(attempt.debug.past_mut().deeds.get_or_insert_default()).add(deed) {
+        return;
+    }
+    let attempt = &rt.executor[&by];
+    if attempt.spec.depth > 0 {
+        tell_agent(rt, attempt.owner, AgentMessage::Did(attempt.known_as.0, deed));
+    }
+    if matches!(deed, Deed::LentRef) {
+        report_if_lending(rt, by);
+    }
+    if rt.agent.adoptions.watched.contains_key(&by) {
+        adoption::on_key_changed(rt);
+    }
+}
+
+pub(crate) fn take_deed(rt: &mut Runtime<impl Host>, task: TaskId, deed: Deed) {
+    if let Some(launcher) = rt.owner.get(&task).and_then(|owned| owned.launcher) {
+        note_deed(rt, launcher, deed);
+    }
+}
+
+/// For a call that no retry of `by` replaces: of an actor or its method, or a saved job.
+pub(crate) fn note_outside_call(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call) {
+    if call.options.actor().is_some() {
+        note_deed(rt, by, Deed::UsedActor);
+    }
+    let may_be_unfinished = |id: ObjectId| {
+        Some(id.0) != call.options.callee() && rt.objects.outcome(id).is_none_or(|it| !it.refs().is_empty())
+    };
+    if call.refs().any(may_be_unfinished) {
+        note_deed(rt, by, Deed::LentRef);
+    }
+}
+
+/// The attempts above it may have ended, so the session is told of those too.
+pub(crate) fn report_if_lending(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let marker = rt.executor.get(&ticket).and_then(|it| it.debug.marker());
+    if let Some(marker) = marker.filter(|_| own(rt, ticket).is_some_and(|it| it.lends_refs)) {
+        let chain = marker.lineage.iter().map(|hop| hop.who.at).chain([AttemptAt { peer: rt.me, ticket }]);
+        relay(rt, ticket, Notice::Launch(Box::new(LaunchNotice::LentRef(chain.collect()))));
+    }
+}
+
+pub(crate) fn is_in_retry(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    rt.executor.get(&ticket).is_some_and(|it| it.number > 1 || marking::retry_above(&it.spec).is_some())
+}
+
+/// As `Fingerprint::resets`.
+pub(crate) fn resets_by(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Arc<Deeds>> {
+    own(rt, ticket).filter(|it| it.may_reset() && is_in_retry(rt, ticket)).cloned()
+}
+
+pub(crate) fn note_files_watched(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    rt.executor.debug_mut(ticket).into_iter().for_each(|it| it.debug.past_mut().are_files_watched = true);
+}
+
+/// For an attempt that is being marked. Nobody has watched the children that it has launched so far.
+pub(crate) fn note_marked(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if let Some(attempt) = rt.executor.debug_mut(ticket).filter(|it| it.debug.launches > 0) {
+        attempt.debug.past_mut().are_files_watched = false;
+    }
+}
+
+/// As `CallKey::deeds`.
+pub(crate) fn deeds_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Deeds {
+    let debug = &rt.executor[&ticket].debug;
+    let mut deeds = own(rt, ticket).map(|it| Deeds::clone(it)).unwrap_or_default();
+    deeds.written.may_be_any |= !debug.past.as_ref().is_some_and(|it| it.are_files_watched)
+        || debug.launches > 0 && debug.lane().is_none();
+    deeds
+}

@@ -1,0 +1,53 @@
+//! The orphans that no launch may adopt, however equal their keys, as somebody could tell.
+//!
+//! The launch is then a twin: it waits, and runs after the resume, as it would have with no debugger.
+
+use hopstep_protocol::debug::{AttemptAt, CallKey, Deeds, Fate, LaunchCommand, Who};
+
+use crate::engine::Engine;
+use crate::{Error, Result, Stop};
+
+/// What the attempts in `new` that have taken the place of those in `old` have done.
+pub(super) fn resets<'a>(old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = &'a Deeds> {
+    let is_new = |who: &&&Who| old.iter().all(|it| it.at != who.at);
+    new.iter().filter(is_new).filter_map(|who| who.fingerprint.resets.as_deref())
+}
+
+/// Whether the retry may have wiped out what the orphan has done so far.
+pub(super) fn is_undone(old: &[&Who], key: &CallKey, new: &[&Who]) -> bool {
+    resets(old, new).any(|it| it.may_undo(&key.deeds))
+}
+
+impl Engine {
+    /// Whether an adoption would fail a ref that others may hold. Only an attempt that raised leaves its refs working.
+    pub(super) fn may_be_held_by_others(&self, old: &[&Who], new: &[&Who]) -> bool {
+        let has_lent = |who: &&Who| {
+            self.retries.fates.of(who) == Some(Fate::Raised) && self.retries.lenders.all().contains(&who.at)
+        };
+        old.last().map(|it| it.task) != new.last().map(|it| it.task) && old.iter().any(has_lent)
+    }
+
+    /// With no debugger an orphan would have ended with its lost caller, and must not now write into the retry's state.
+    /// So it ends, at its resume if it is paused, unless it is adopted first. False if it runs on with no debugger too.
+    pub(super) fn end_unless_adopted(&mut self, at: AttemptAt) -> bool {
+        let (fates, orphans) = (&self.retries.fates, &self.retries.orphans.all);
+        let chain = orphans.get(&at).map(|it| it.chain(at, fates)).unwrap_or_default();
+        let lost = chain.iter().skip_while(|who| fates.of(who).is_none_or(|fate| fate == Fate::Raised));
+        let lost: Vec<_> = lost.map(|who| who.at).filter(|at| orphans.contains_key(at)).collect();
+        if lost.iter().any(|at| orphans[at].promised.is_some()) {
+            return false;
+        }
+        lost.iter().for_each(|at| self.tell_launch(at.peer, LaunchCommand::Abandon(at.ticket)));
+        !lost.is_empty()
+    }
+
+    pub(crate) fn check_may_step(&self, stop: &Stop) -> Result<()> {
+        match self.retries.orphans.all.get(&stop.at()).is_some_and(|it| it.is_undone) {
+            true => Err(Error::TaskFinished(format!(
+                "{stop} cannot move, as its caller's retry has begun again with an actor or a file that it has used. \
+                 Resume it, and the retry runs it from its start"
+            ))),
+            false => Ok(()),
+        }
+    }
+}
