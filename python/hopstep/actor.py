@@ -132,6 +132,11 @@ class ActorHandle:
         return cls
 
 
+def _forget_methods(holder: object) -> None:
+    if type(holder) is ActorHandle:
+        holder._hopstep_methods = _core.Methods()
+
+
 class _ActorClasses(type):
     def __instancecheck__(cls, value: object) -> bool:
         return isinstance(value, type) and "_hopstep_options" in vars(value)
@@ -150,7 +155,9 @@ class ActorClass(metaclass=_ActorClasses):
     def remote(self, /, *args: Any, **kwargs: Any) -> ActorHandle:
         """Starts an actor, and returns at once, or once it is registered if named or detached."""
         options = {key: value for key, value in self._options.items() if value is not None}
-        life, check_arguments, (title, methods) = _prepared(self._class)
+        # A cache would keep a local class for ever, with any handle in its closures.
+        prepare = _prepared.__wrapped__ if "<locals>" in self._class.__qualname__ else _prepared
+        life, check_arguments, (title, methods) = prepare(self._class)
         check_arguments(None, *args, **kwargs)
         name = options.get("name") and (
             options.get("namespace") or _context.namespace(),

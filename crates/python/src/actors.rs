@@ -237,6 +237,9 @@ impl Method {
             Call { task, code, function, args: pickled.take_payload(), deps, options: options.clone() };
         crate::trace_context::inject(py, &mut call.options)?;
         crate::labels::inherit(py, &caller, &mut call.options)?;
+        if !caller.link.is_worker() {
+            crate::log_records::note_launch(py, task, options.returns, true)?;
+        }
         invocation.send_call(&caller, call, |launch| {
             caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
             caller.link.send(FromWorker::Launch(launch));

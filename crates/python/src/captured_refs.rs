@@ -78,6 +78,11 @@ impl CapturedRefs {
         }
         let has_changed =
             || self.calls.load(Relaxed) == 1 && self.count_now(py).is_some_and(|now| now != before);
+        // A handle keeps the methods that have been used, and they hold its ref.
+        if has_changed() {
+            let forget = |it: &Py<PyAny>| imported!(py, "hopstep.actor", "_forget_methods")?.call1((it,));
+            self.holders.iter().for_each(|holder| drop(forget(holder)));
+        }
         // The call's garbage may be all that holds one, as an exception's frames do.
         let collect = || imported!(py, "gc", "collect").and_then(|collect| collect.call1((1,))).is_ok();
         if has_changed() && (!collect() || has_changed()) {

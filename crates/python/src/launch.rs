@@ -49,7 +49,7 @@ pub fn results(py: Python<'_>, caller: &Caller, task: TaskId, options: &Options)
     let result = |index| {
         let mut result = ObjectRef::of_launch(&caller.link, task, index);
         *result.is_of_method.get_mut() = options.callee().is_some();
-        result.untracked(py)
+        result.untracked(py).inspect(|result| crate::log_records::note_result(py, task, result))
     };
     match options.returns {
         0 => Ok(py.None()),
@@ -147,7 +147,7 @@ impl Invocation<'_, '_> {
             Port::Client(client) => {
                 let has_refs = has_refs || !shipped.captured_refs().is_empty();
                 let (code, counters) = state::code(self.function, shipped.scope(), has_refs)?;
-                crate::log_records::note_launch(py, task)?;
+                crate::log_records::note_launch(py, task, self.options.returns, false)?;
                 let counters = match JobId(task).client() {
                     Some(_) => counters,
                     None => crate::log_records::copies::add_to(py, counters)?,

@@ -5,15 +5,14 @@
 pub mod copies;
 pub mod errors;
 pub mod inputs;
+mod launches;
 pub mod spool;
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hopstep_protocol::{Printed, Stream, TaskId};
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyString};
@@ -22,14 +21,7 @@ use crate::imported;
 use crate::worker::attempts::{self, TaskContext};
 use crate::worker::{mailbox, output};
 
-/// The first task that had it, the addresses of its values, and itself.
-type Context = (TaskId, Vec<usize>, Py<PyAny>);
-
-const MOST_CONTEXTS: usize = 1024;
-
 static HAS_FILTERS: AtomicBool = AtomicBool::new(false);
-/// A filter may need the request that a launch was made for.
-static CONTEXTS: Mutex<VecDeque<Context>> = Mutex::new(VecDeque::new());
 /// Some records wait for the client's main thread.
 static HAS_WAITING: AtomicBool = AtomicBool::new(false);
 /// A `ContextVar`: the task whose record the client's logging is handling.
@@ -41,35 +33,16 @@ pub fn note_log_filters() {
     HAS_FILTERS.store(true, Relaxed);
 }
 
+/// In a client. `ids` is how many the launch has taken.
 #[inline]
-pub fn note_launch(py: Python<'_>, task: TaskId) -> PyResult<()> {
-    if !HAS_FILTERS.load(Relaxed) {
-        return Ok(());
-    }
-    let context = imported!(py, "contextvars", "copy_context")?.call0()?;
-    let values =
-        Vec::from_iter(context.call_method0("values")?.try_iter()?.flatten().map(|it| it.as_ptr().addr()));
-    let mut all = CONTEXTS.lock();
-    if all.back().is_none_or(|it| it.0.origin != task.origin || it.1 != values) {
-        all.push_back((task, values, context.clone().unbind()));
-    }
-    let oldest = (all.len() > MOST_CONTEXTS).then(|| all.pop_front());
-    drop(all);
-    drop(oldest);
-    Ok(())
+pub fn note_launch(py: Python<'_>, task: TaskId, ids: u32, is_method: bool) -> PyResult<()> {
+    if HAS_FILTERS.load(Relaxed) { launches::note(py, task, ids, is_method) } else { Ok(()) }
 }
 
-fn context_of(py: Python<'_>, task: TaskId) -> PyResult<Bound<'_, PyAny>> {
-    let is_earlier = |it: &&(TaskId, _, _)| it.0.origin == task.origin && it.0.serial <= task.serial;
-    let found = CONTEXTS
-        .lock()
-        .iter()
-        .filter(is_earlier)
-        .max_by_key(|it| it.0.serial)
-        .map(|it| it.2.bind(py).clone());
-    match found {
-        Some(context) => context.call_method0("copy"),
-        None => imported!(py, "contextvars", "Context")?.call0(),
+#[inline]
+pub fn note_result(py: Python<'_>, task: TaskId, result: &Py<PyAny>) {
+    if HAS_FILTERS.load(Relaxed) {
+        launches::keep_while_held(task, result.bind(py));
     }
 }
 
@@ -100,7 +73,8 @@ pub fn send_record(packed: &Bound<'_, PyBytes>) -> PyResult<()> {
         return Ok(());
     }
     let encoded = imported!(packed.py(), "binascii", "b2a_base64")?.call1((packed,))?;
-    Ok(spool::send(String::from_utf8_lossy(encoded.extract()?).into_owned())?)
+    let call = mailbox::with_current_call(packed.py(), |it| it.is_makers.then_some((it.ticket, it.job)));
+    Ok(spool::send(String::from_utf8_lossy(encoded.extract()?).into_owned(), call.flatten())?)
 }
 
 /// In a worker: `text` holds nothing that has yet to pass a filter. The node's log has it too if the record itself
@@ -121,7 +95,8 @@ pub fn take(py: Python<'_>, printed: &Printed, drops_printing: bool) -> String {
     let run = || -> PyResult<String> {
         let packed = imported!(py, "binascii", "a2b_base64")?.call1((&printed.text,))?;
         let take = imported!(py, "hopstep._process._log_records", "take")?;
-        context_of(py, printed.task)?.call_method1("run", (take, packed, drops_printing))?.extract()
+        let (context, handlers) = launches::of(py, printed.task)?;
+        context.call_method1("run", (take, packed, drops_printing, handlers))?.extract()
     };
     run().unwrap_or_else(|error| {
         let kind = error.get_type(py).name().map(|it| it.to_string()).unwrap_or_default();

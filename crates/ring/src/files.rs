@@ -360,6 +360,7 @@ impl Files {
     /// Gives the same bytes, which workers cannot map.
     pub fn keep_unnamed(&mut self, value: Bytes) -> Bytes {
         if self.in_memory() + value.len() as u64 > self.budget
+            && self.has_disk_for(value.len() as u64)
             && let Ok(packed) = self.packs.add(&self.folder, &value)
         {
             return packed;
@@ -376,6 +377,8 @@ impl Files {
     ) -> io::Result<(Arc<File>, FileName)> {
         let file = if is_in_memory {
             whole.map_or_else(memory_file, Ok)?
+        } else if !self.has_disk_for(length) {
+            return Err(io::ErrorKind::StorageFull.into());
         } else {
             let (file, size) = (tempfile::tempfile_in(&self.folder)?, length + TRAILER_BYTES as u64);
             // A full disk shows here, before any reader has the name.

@@ -45,6 +45,10 @@ pub(crate) fn print(
         return;
     }
     let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
+    // A method's goes ahead of its answer, if the call is of the client whose actor it is.
+    let client = attempt.spec.call.options.tenant.client;
+    let served = serving.and_then(|call| rt.executor.get(&call));
+    let attempt = served.filter(|it| it.spec.call.options.tenant.client == client).unwrap_or(attempt);
     rt.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
 }
 
@@ -85,8 +89,11 @@ pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: Tas
     if let Some((owner, parent)) = above(rt, below) {
         return rt.send(owner, Message::Output { job, below: parent, printed });
     }
-    let listeners = job
-        .client()
+    // A detached actor's job is named after the node that owns it.
+    let life = rt.owner.get(&below).map(|it| &it.spec.call.options).filter(|it| it.life().is_some());
+    let maker = life.map(|it| PeerId(it.tenant.client)).filter(|it| rt.host.route_to(*it).is_some());
+    let listeners = maker
+        .or(job.client())
         .filter(|it| it.is_guest())
         .map_or_else(|| rt.saved.listeners(job), |client| vec![client]);
     if listeners.is_empty() && printed.stream != Stream::Record {

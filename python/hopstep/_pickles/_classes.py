@@ -18,13 +18,14 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _core
+from hopstep import _context, _core
 from hopstep._pickles import (
     _annotations,
     _constants,
     _finalisers,
     _hooks,
     _namesakes,
+    _renewals,
     _script_globals,
     _turns,
 )
@@ -262,10 +263,14 @@ def _fill(cls: type, contents: Contents) -> None:
         newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
         copy.turn = _core.turns_begun()
+        if _context.is_actor:
+            _renewals.note(cls, attributes | newer)
+    elif copy is not None and _context.actors_class and _core.is_loading_arguments():
+        _renewals.renew(cls, contents[0])
 
 
 def _fill_from_task(cls: type, contents: Contents) -> None:
-    if _core.is_loading_arguments() and cls in _copies:
+    if _core.is_loading_arguments() and cls in _copies and not _context.actors_class:
         _copies[cls].turn = -1
     _fill(cls, contents)
 

@@ -14,7 +14,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from hopstep import _core
+from hopstep import _context, _core
 from hopstep._pickles import _constants, _turns
 
 # The globals of the remote function that this thread has loaded last.
@@ -50,7 +50,8 @@ def _keep(names: dict[str, Any]) -> dict[str, Any]:
 
 
 def _find(names: dict[str, Any]) -> dict[str, Any]:
-    if not (turn := _core.turn()):
+    # An actor's calls come at any time and from any client, so each pickle has its own globals.
+    if not (turn := _core.turn()) or _context.actors_class:
         return names
     turn.script = turn.script or _turns.Script(names)
     return turn.script.names
@@ -69,7 +70,20 @@ def fill(function: FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -
     elif (script := getattr(loaded, "script", None)) and script.names is function.__globals__:
         script.constants |= {k: v for k, v in slots["__globals__"].items() if type(v) in _CONSTANTS}
         script.empty |= {k for k, v in slots["__globals__"].items() if _is_empty(v)}
+    elif _context.actors_class and turn and turn.script:
+        _share_empty(slots["__globals__"], function.__globals__.get("__file__"), turn.script)
     cloudpickle._function_setstate(function, (attributes, slots))
+
+
+def _share_empty(used: dict[str, Any], file: str | None, actors: _turns.Script) -> None:
+    """The actor may fill a container that its callers leave empty, so each call gets the same."""
+    if file == actors.names.get("__file__"):
+        for name in [name for name, value in used.items() if _is_empty(value)]:
+            if name not in actors.names:
+                actors.names[name] = used[name]
+                actors.empty.add(name)
+            if name in actors.empty and type(actors.names[name]) is type(used[name]):
+                used[name] = actors.names[name]
 
 
 def _is_empty(value: Any) -> bool:

@@ -207,7 +207,7 @@ def _set_variables(pickles: dict[str, bytes]) -> None:
                 it.set(value)
 
 
-def take(data: bytes, drops_printing: bool) -> str:
+def take(data: bytes, drops_printing: bool, handlers: dict[Place, logging.Handler] | None) -> str:
     """In a client, in the context of the launch. Gives what is to be said of any failure."""
     step, places, fields, message, error, variables, task = pickle.loads(data)
     places = [it for it in places if not (drops_printing and _prints(it.place[1]))]
@@ -223,15 +223,21 @@ def take(data: bytes, drops_printing: bool) -> str:
     except Exception as error:
         return _left_out(record, "a filter", error)
     record = verdict if isinstance(verdict, logging.LogRecord) else record
-    return "".join(_give(record, *it) for it in places) if verdict else ""
+    return "".join(_give(record, handlers, *it) for it in places) if verdict else ""
 
 
 def _prints(name: str) -> bool:
     return not name or name.endswith(_logging.TERMINALS)
 
 
-def _give(record: logging.LogRecord, place: Place, has_passed: bool, text: str | None) -> str:
-    if not (handler := _logging.handler_at(place)):
+def _give(
+    record: logging.LogRecord,
+    handlers: dict[Place, logging.Handler] | None,
+    place: Place,
+    has_passed: bool,
+    text: str | None,
+) -> str:
+    if not (handler := _logging.handler_at(place, handlers)):
         return ""
     try:
         if not _logging.is_separable(handler):

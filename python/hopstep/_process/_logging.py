@@ -28,6 +28,8 @@ TERMINALS = "<stdout>", "<stderr>"
 _OVERRIDES = {"emit", "filter", "format", "handle", "terminator"}
 # A launch's records may arrive after the program has taken its handler off.
 _described_last: dict[Place, logging.Handler] = {}
+# A copy of that, which never changes. Each launch keeps the one of its time.
+described: dict[Place, logging.Handler] = {}
 _MOST_DESCRIBED = 256
 
 
@@ -230,10 +232,14 @@ def _places(logger: logging.Logger) -> dict[Place, logging.Handler]:
     return dict(zip(places, _handlers_of(logger), strict=False))
 
 
-def handler_at(place: Place) -> logging.Handler | None:
+def handler_at(
+    place: Place, of_launch: dict[Place, logging.Handler] | None = None
+) -> logging.Handler | None:
     """A client that only awaits another's saved job may have none."""
     if not place[1]:
         return logging.lastResort
+    if (own := (of_launch or {}).get(place)) and not getattr(own, "_closed", False):
+        return own
     return _places(logging.getLogger(place[0])).get(place) or _described_last.get(place)
 
 
@@ -272,12 +278,15 @@ def _described(filters: list[Any]) -> Filters:
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
     """In their order, as one's filter may change the record for the next."""
+    global described
     places = _places(logger)
+    is_news = any(described.get(place) is not it for place, it in places.items())
     for place, it in places.items():
         _described_last.pop(place, None)
         _described_last[place] = it
         if len(_described_last) > _MOST_DESCRIBED:
             del _described_last[next(iter(_described_last))]
+    described = _described_last.copy() if is_news else described
     specs = [*map(_spec, places.values())]
     is_bare = logger is not logging.root and logger.propagate and not logger.level
     is_whole = all(it.file or it.name in TERMINALS for it in specs)

@@ -9,7 +9,7 @@ import threading
 import traceback
 from typing import Any
 
-from hopstep import _context, _core, actor
+from hopstep import _core, actor
 
 _ASYNC_CONCURRENCY = 1000
 # Methods that every actor has.
@@ -19,7 +19,6 @@ BUILT_IN = {"__ray_ready__": lambda: True, "__ray_terminate__": actor.exit_actor
 def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: Any) -> None:
     """Serves calls until the attempt is interrupted."""
     plain = actor._plain_class(remote_class)
-    _context.is_actor = True
     if inspect.getmembers(plain, inspect.iscoroutinefunction):
         asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
     elif concurrency and concurrency > 1:
@@ -34,10 +33,10 @@ def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: A
 def _construct(plain: type, args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
     try:
         instance = plain(*args, **kwargs)
+        _core.end_constructor(None)
     except BaseException as error:
         _fail_to_construct(error)
         raise
-    _core.end_constructor(None)
     return instance
 
 
@@ -47,10 +46,10 @@ async def _construct_async(plain: Any, args: tuple[Any, ...], kwargs: dict[str, 
     try:
         instance = plain.__new__(plain, *args, **kwargs)
         await instance.__init__(*args, **kwargs)
+        _core.end_constructor(None)
     except BaseException as error:
         _fail_to_construct(error)
         raise
-    _core.end_constructor(None)
     return instance
 
 

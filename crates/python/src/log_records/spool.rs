@@ -70,10 +70,13 @@ fn task_of_this_thread() -> Option<(Ticket, JobId)> {
     attempts::of_this_thread().map(|it| (it.ticket, it.job))
 }
 
-pub fn send(text: String) -> io::Result<()> {
+/// `call` is the one that an actor is serving, if the record is to take the way of its answer.
+pub fn send(text: String, call: Option<(Ticket, JobId)>) -> io::Result<()> {
     let Some((spool, worker)) = SPOOL.get().zip(Worker::get()) else { return Ok(()) };
     // Python's lock is held, so no thread had this one at a fork.
-    let Some((ticket, job)) = task_of_this_thread().or(*spool.last_task.lock()) else { return Ok(()) };
+    let Some((ticket, job)) = call.or_else(task_of_this_thread).or(*spool.last_task.lock()) else {
+        return Ok(());
+    };
     if let Some(mut file) = of_parent() {
         let entry = wire::encode_one::<Entry>(&(ticket, job, text));
         file.write_all(&[&entry.len().to_ne_bytes()[..], &entry].concat())?;

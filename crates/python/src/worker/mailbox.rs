@@ -50,7 +50,9 @@ pub fn current_call(py: Python<'_>) -> Option<Ticket> {
 
 #[pyclass(frozen, module = "hopstep._core")]
 pub struct Served {
-    ticket: Ticket,
+    pub ticket: Ticket,
+    /// It is a call of the client that made the actor, whose log handlers the actor has.
+    pub is_makers: bool,
     pub task: TaskId,
     pub job: JobId,
     pub labels: Labels,
@@ -61,12 +63,20 @@ pub struct Served {
 #[pyo3(signature = (_error, /))]
 pub fn end_constructor(_py: Python<'_>, _error: Option<Bound<'_, PyAny>>) -> PyResult<()> {
     end_if_forked(_py, _error.as_ref());
+    _error.is_none().then(|| judge_effects(_py, true)).transpose()?;
     #[cfg(feature = "debugger")]
     hopstep_tracer::leave_constructor(
         _py,
         _error.map(PyErr::from_value).filter(|it| is_failure(_py, it)).as_ref(),
     )?;
     Ok(())
+}
+
+/// As at a task's end. It raises if rows have gone where nobody will find them.
+fn judge_effects(py: Python<'_>, has_returned: bool) -> PyResult<()> {
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    crate::files::end_task(py, has_returned).and(crate::state::end_task(py))
 }
 
 fn end_if_forked(py: Python<'_>, error: Option<&Bound<'_, PyAny>>) {
@@ -174,8 +184,13 @@ impl Letter {
         let make =
             || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_call",)).map(Bound::unbind);
         let Spec { call, job, .. } = &*self.spec;
-        let served =
-            Served { ticket: self.ticket, task: call.task, job: *job, labels: call.options.labels().clone() };
+        let served = Served {
+            ticket: self.ticket,
+            is_makers: call.options.tenant.client == self.instance.tenant.client,
+            task: call.task,
+            job: *job,
+            labels: call.options.labels().clone(),
+        };
         CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (served,))?;
         let (mut args, kwargs) = task::load_arguments(instance.py(), &mut self.inputs, |_, _, _| ())?;
         let method = match self.name().rsplit('.').next().unwrap_or_default() {
@@ -206,6 +221,7 @@ impl Letter {
         end_if_forked(value.py(), None);
         #[cfg(feature = "debugger")]
         let _unseen = self.leave(value.py(), None).map(|()| hopstep_tracer::unseen())?;
+        judge_effects(value.py(), true)?;
         let (name, returns) = (self.name(), self.spec.call.options.returns as usize);
         let pickle =
             |value: &Bound<'_, PyAny>| pickling::dump_value(value, || format!("the result of {name}"));
@@ -241,6 +257,7 @@ impl Letter {
         }
         #[cfg(feature = "debugger")]
         let _unseen = self.leave(py, Some(&error)).map(|()| hopstep_tracer::unseen())?;
+        let error = judge_effects(py, false).err().unwrap_or(error);
         let retry = task::is_retried(py, self.worker, &self.spec.call.options, &error).unwrap_or(false);
         let mut pickled = task::pickle_error(py, error, self.name(), self.worker);
         self.end(py, Ending::Raised { error: pickled.take_payload(), retry });

@@ -155,6 +155,9 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     });
     drop((code, files));
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
+    if profile.is_for_actor {
+        py.import("hopstep._context")?.setattr("is_actor", true)?;
+    }
     prepare.call1((profile.is_shared, profile.env, crash_report.into_raw_fd()))?;
     if let Some(state) = state.filter(|_| worker.unfit.is_none()) {
         crate::state::install(py, worker.link(), state)?;

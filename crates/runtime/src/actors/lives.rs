@@ -15,6 +15,7 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime, blobs, objects, owner};
 
 pub(super) const KILLED: &str = "it was killed by kill()";
+const HOLDERS_COME_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_FOR_LEASE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -40,13 +41,20 @@ pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, 
     objects::grant(rt, worker, actor.result(0));
 }
 
-/// As in Ray, a task's actors end only if its process does.
+/// A task's actors end if it is cut short, as its retry would make them again. As in Ray, they outlive a plain cancel.
 #[inline]
 pub fn note_given_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
-    let Some(Verdict::Failed(failure, _)) = verdict.filter(|_| !rt.actors.made.is_empty()) else { return };
+    if rt.actors.made.is_empty() {
+        return;
+    }
     let attempt = &rt.executor[&ticket];
-    let is_killed = matches!(failure, Failure::Crashed | Failure::OutOfMemory | Failure::TimedOut)
-        || *failure == Failure::Cancelled && attempt.cancel_mode.is_forced;
+    let is_killed = match verdict {
+        Some(Verdict::Failed(Failure::Cancelled, _)) => attempt.cancel_mode.is_forced,
+        Some(Verdict::Failed(failure, _)) => {
+            matches!(failure, Failure::Crashed | Failure::OutOfMemory | Failure::TimedOut)
+        }
+        _ => true,
+    };
     if is_killed && attempt.spec.call.options.actor().is_none() {
         end_made_by(rt, ticket, "the task that made it has lost its process");
     }
@@ -255,6 +263,16 @@ pub(super) fn note_stopped(rt: &mut Runtime<impl Host>, from: PeerId, actor: Tas
 }
 
 pub(super) fn lose_node(rt: &mut Runtime<impl Host>, node: PeerId) {
+    // The registrar lends a named actor's handle in its own name. Its borrowers now seek the owner.
+    let named = rt.actors.lives.iter().filter(|(_, life)| life.is_registered && !node.is_guest());
+    let unheld = named
+        .map(|(actor, _)| actor.result(0))
+        .filter(|id| rt.objects.get(id).is_some_and(|it| it.ref_count == 0));
+    for handle in Vec::from_iter(unheld) {
+        if rt.timers.set(Alarm::Release(handle), rt.now + HOLDERS_COME_WITHIN) {
+            objects::retain(rt, handle);
+        }
+    }
     for (&actor, life) in rt.actors.lives.iter_mut().filter(|(_, life)| life.last_node == Some(node)) {
         life.stops = 0;
         rt.owner.unblock(actor);

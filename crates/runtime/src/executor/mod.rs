@@ -120,6 +120,11 @@ impl<A: Records> Executor<A> {
         self.attempts.get(&ticket).is_some_and(|attempt| !attempt.given_up)
     }
 
+    /// Whether the attempt is an actor's, which has no retry that could keep its state.
+    pub fn is_instance(&self, ticket: Ticket) -> bool {
+        self.attempts.get(&ticket).is_some_and(|attempt| attempt.spec.call.options.life().is_some())
+    }
+
     /// This client has launched it.
     pub fn note_job(&mut self, job: JobId) {
         self.departures.own_last_job = self.departures.own_last_job.max(Some(job));

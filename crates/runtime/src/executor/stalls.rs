@@ -117,7 +117,10 @@ fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool
     let may_intrude =
         attempt.may_hold_up_reservation() || rt.now >= attempt.arrived + PATIENCE_WITH_OTHER_JOBS;
     let is_closed = |other| !may_intrude && rt.executor.attempts[&other].spec.job != attempt.spec.job;
-    let counts = |other| counts(other) || keeps_out(other) || is_closed(other);
+    // An instance counts as waiting all its life, but only its own tasks can be what it waits for.
+    let is_busy =
+        |other| rt.executor.is_instance(other) && rt.executor.attempts[&other].spec.job != attempt.spec.job;
+    let counts = |other| counts(other) || keeps_out(other) || is_closed(other) || is_busy(other);
     let reservations = &rt.executor.admission.reservations;
     reservations.has_room_beside(&attempt.spec, reservations.held_by(counts))
 }

@@ -568,7 +568,8 @@ pub(super) fn refuse_value(rt: &mut Runtime<impl Host>, id: ObjectId, source: Pe
             Waiter::Task(task) => rt.owner.get(&task).and_then(|owned| owned.launcher),
             _ => None,
         };
-        if let Some(reader) = reader {
+        // An actor would lose its state, so its method sees the error.
+        if let Some(reader) = reader.filter(|it| !rt.executor.is_instance(*it)) {
             executor::give_up(rt, reader, Some(Verdict::Failed(Failure::OutOfMemory, why.clone())));
         }
     }

@@ -204,7 +204,12 @@ pub fn release_secured_results(rt: &mut Runtime<impl Host>) {
 
 /// A client is about to close. A saved job may have these refs too, and must not wait for its receipts.
 pub fn give_up_titles(rt: &mut Runtime<impl Host>) {
-    for id in std::mem::take(&mut rt.objects.titles.granted) {
+    // So may the actor that returned one, and its other callers.
+    let returned =
+        rt.owner.values().filter(|it| it.is_inherited() && it.spec.call.options.tenant.is_for_actor);
+    let mut ids = BTreeSet::from_iter(returned.flat_map(|it| it.spec.call.results()));
+    ids.extend(std::mem::take(&mut rt.objects.titles.granted));
+    for id in ids {
         if let Some(owner) =
             rt.objects.table.get(&id).filter(|it| it.outcome.is_none()).and_then(|it| it.asked)
         {

@@ -130,7 +130,7 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             }
             // A task that submits a lost ref is retried, as in a `get`. Saving the job would bind its key to the
             // error.
-            if by != Ticket::CLIENT && has_lost_ref {
+            if by != Ticket::CLIENT && has_lost_ref && !rt.executor.is_instance(by) {
                 if !agent::defers_lost_submit(rt, by) {
                     executor::give_up(rt, by, Some(Verdict::LostRef));
                 }
