@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use libc::{FAN_ACCESS, FAN_CLOSE_NOWRITE, FAN_CREATE, FAN_MODIFY, FAN_MOVED_TO, FAN_ONDIR};
 use rustc_hash::FxHashMap;
@@ -21,6 +22,8 @@ const EVENT_BYTES: usize = size_of::<libc::fanotify_event_metadata>();
 const HANDLE_AT: usize = EVENT_BYTES + 12;
 /// Its length and its type.
 const HANDLE_HEADER: usize = 8;
+/// By this much, the clock that dates files may be behind.
+const DATE_LAG: Duration = Duration::from_millis(10);
 
 pub struct OwnUses {
     events: File,
@@ -29,6 +32,8 @@ pub struct OwnUses {
     /// By handle.
     folders: FxHashMap<Vec<u8>, PathBuf>,
     skipped: Option<PathBuf>,
+    /// When its events were last read.
+    taken: SystemTime,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -62,7 +67,8 @@ impl OwnUses {
         let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | libc::FAN_REPORT_DFID_NAME;
         // SAFETY: it takes no pointer, and gives a new descriptor.
         let events = unsafe { File::from_raw_fd(checked(libc::fanotify_init(flags, 0))?) };
-        let mut this = Self { events, pid: std::process::id(), folders: FxHashMap::default(), skipped };
+        let (pid, taken) = (std::process::id(), SystemTime::now());
+        let mut this = Self { events, pid, folders: FxHashMap::default(), skipped, taken };
         this.add_tree(top, &mut Vec::new()).map(|()| this)
     }
 
@@ -98,6 +104,7 @@ impl OwnUses {
     /// Since the last call. All that is in a folder which this process has made counts as written.
     pub fn take(&mut self) -> Uses {
         let (mut uses, mut buffer) = (Uses::default(), [0; 4096]);
+        let now = SystemTime::now();
         while let Ok(count @ 1..) = (&self.events).read(if self.is_own() { &mut buffer } else { &mut [] }) {
             let mut rest = &buffer[..count];
             while let Some((event, after)) = word(rest, 0).and_then(|it| rest.split_at_checked(it as usize)) {
@@ -105,7 +112,17 @@ impl OwnUses {
                 rest = after;
             }
         }
+        self.taken = now;
         uses
+    }
+
+    /// Others' events have filled the queue, so each file that has changed may be this process's work.
+    fn note_overflow(&mut self, uses: &mut Uses) {
+        let (top, mut files) = (self.folders.values().min().cloned().unwrap_or_default(), Vec::new());
+        _ = self.add_tree(&top, &mut files);
+        let since = self.taken - DATE_LAG;
+        let is_new = |it: &PathBuf| fs::metadata(it).and_then(|it| it.modified()).is_ok_and(|it| it >= since);
+        uses.written.extend(files.into_iter().filter(is_new));
     }
 
     fn is_own(&self) -> bool {
@@ -114,6 +131,9 @@ impl OwnUses {
 
     fn note(&mut self, event: &[u8], uses: &mut Uses) -> Option<()> {
         let mask = u64::from_ne_bytes(*event.get(8..)?.first_chunk()?);
+        if mask & libc::FAN_Q_OVERFLOW != 0 {
+            self.note_overflow(uses);
+        }
         let is_own = word(event, EVENT_BYTES - 4)? == self.pid;
         let length = HANDLE_HEADER + word(event, HANDLE_AT)? as usize;
         let (handle, name) = event.get(HANDLE_AT..)?.split_at_checked(length)?;
@@ -132,4 +152,24 @@ impl OwnUses {
 
 fn word(bytes: &[u8], at: usize) -> Option<u32> {
     Some(u32::from_ne_bytes(*bytes.get(at..)?.first_chunk()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_after_a_full_queue_is_not_missed() {
+        let top = std::env::temp_dir().join(format!("hopstep-uses-{:x}", rand::random::<u64>()));
+        fs::create_dir(&top).unwrap();
+        let most = fs::read_to_string("/proc/sys/fs/fanotify/max_queued_events").unwrap_or_default();
+        // The kernel may refuse fanotify.
+        if let (Ok(mut uses), Ok(most @ ..100_000)) = (OwnUses::below(&top, None), most.trim().parse::<u32>())
+        {
+            (0..=most).for_each(|it| drop(File::create(top.join(it.to_string()))));
+            fs::write(top.join("rows"), "row").unwrap();
+            assert!(uses.take().written.contains(&top.join("rows")));
+        }
+        fs::remove_dir_all(top).unwrap();
+    }
 }

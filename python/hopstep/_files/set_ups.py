@@ -58,6 +58,12 @@ def renew() -> None:
         it.put_up()
 
 
+def code_of(function: FunctionType) -> CodeType:
+    """Its own, though it may have a stand-in."""
+    is_fenced = function.__code__.co_filename == __file__
+    return (vars(function)["__wrapped__"] if is_fenced else function).__code__
+
+
 def _is_all(code: CodeType, set_up: _variables.SetUp) -> bool:
     """Whether the function calls nothing beside it. Otherwise only its calls are fenced."""
     steps = [(it, it.positions and it.positions.lineno) for it in dis.get_instructions(code)]

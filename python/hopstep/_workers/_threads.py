@@ -1,4 +1,7 @@
-"""A thread, or an executor's job, belongs to the task that starts it."""
+"""A thread, or an executor's job, belongs to the task that starts it.
+
+A library's thread outlives that task, and then works for whichever has the process.
+"""
 
 import functools
 import sys
@@ -30,7 +33,8 @@ def _is_tasks_work(function: Callable[..., Any]) -> bool:
 def _start_for_task(self: threading.Thread) -> None:
     # A `Timer` keeps its target under another name.
     target = getattr(self, "_target", None) or getattr(self, "function", None) or self.run
-    owned_run = _core.owned(self.run, _is_tasks_work(target))
+    is_tasks_work = _is_tasks_work(target)
+    owned_run = _core.owned(self.run, is_tasks_work, not is_tasks_work)
 
     def run() -> None:
         del vars(self)["run"]
@@ -46,7 +50,9 @@ def _submit_for_task(
     self: ThreadPoolExecutor, function: Callable[..., Any], /, *args: Any, **kwargs: Any
 ) -> "Future[Any]":
     """The executor's threads belong to no task."""
-    job = _core.owned(function, _is_tasks_work(function))
+    # Python 3.14's pool of interpreters pickles its jobs.
+    is_sent = any(it.__name__ == "InterpreterPoolExecutor" for it in type(self).__mro__)
+    job = function if is_sent else _core.owned(function, _is_tasks_work(function))
     return _core.unowned(_submit, self, job, *args, **kwargs)
 
 

@@ -11,6 +11,7 @@ mod counters;
 mod digest;
 mod doubles;
 mod graphs;
+mod held;
 mod insides;
 mod latest;
 mod libraries;
@@ -133,6 +134,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(crate::files::updating::guard_updates, module),
         wrap_pyfunction!(crate::group::load_apart, module),
         wrap_pyfunction!(digest::is_mapped, module),
+        wrap_pyfunction!(held::held_data, module),
         wrap_pyfunction!(made::find_made, module),
         wrap_pyfunction!(made::is_made, module),
         wrap_pyfunction!(made::note_made, module),

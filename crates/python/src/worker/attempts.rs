@@ -71,6 +71,8 @@ pub struct Attempt {
 struct Owner {
     attempt: Arc<Attempt>,
     is_side_thread: bool,
+    /// It is a library's or an import's thread, which works for each of its process's tasks in turn.
+    moves_on: bool,
 }
 
 thread_local! {
@@ -238,7 +240,7 @@ pub struct Working(Option<Owner>);
 
 impl Working {
     pub fn on(attempt: &Arc<Attempt>, is_side_thread: bool) -> Self {
-        Self(OWNER.replace(Some(Owner { attempt: attempt.clone(), is_side_thread })))
+        Self(OWNER.replace(Some(Owner { attempt: attempt.clone(), is_side_thread, moves_on: false })))
     }
 }
 
@@ -251,7 +253,24 @@ impl Drop for Working {
 /// A native thread can call Python as it exits, when its `OWNER` is already gone.
 #[inline]
 fn with_owner<T>(look: impl FnOnce(&Owner) -> T) -> Option<T> {
-    OWNER.try_with(|owner| owner.borrow().as_ref().map(look)).ok().flatten()
+    let read = |owner: &RefCell<Option<Owner>>| {
+        if owner.borrow().as_ref().is_some_and(|it| it.moves_on && it.attempt.has_ended()) {
+            move_on(owner);
+        }
+        owner.borrow().as_ref().map(look)
+    };
+    OWNER.try_with(read).ok().flatten()
+}
+
+#[cold]
+fn move_on(owner: &RefCell<Option<Owner>>) {
+    let worker = Worker::get().filter(|it| it.main.is_some());
+    // In a forked child, the lock may be taken for good.
+    let schedule = worker.and_then(|it| it.schedule.try_lock_for(std::time::Duration::from_millis(100)));
+    let next = schedule.and_then(|it| it.attempts().find(|it| !it.has_ended()));
+    // The old one is dropped outside the borrow.
+    let _old =
+        next.and_then(|it| Some(std::mem::replace(&mut owner.try_borrow_mut().ok()?.as_mut()?.attempt, it)));
 }
 
 pub fn of_this_thread() -> Option<Arc<Attempt>> {
@@ -301,6 +320,7 @@ struct Owned {
     attempt: Arc<Attempt>,
     callable: Py<PyAny>,
     unfinished: Mutex<Option<Arc<()>>>,
+    moves_on: bool,
     #[cfg(feature = "debugger")]
     serves: Option<hopstep_protocol::debug::StepId>,
 }
@@ -315,7 +335,8 @@ impl Owned {
         if Worker::get().is_some_and(Worker::is_on_main_thread) {
             return self.callable.call(py, args, kwargs);
         }
-        let _working = Working::on(&self.attempt, true);
+        let owner = Owner { attempt: self.attempt.clone(), is_side_thread: true, moves_on: self.moves_on };
+        let _working = Working(OWNER.replace(Some(owner)));
         #[cfg(feature = "debugger")]
         let _traced = crate::debug::SideThread::start(py, &self.attempt, self.serves);
         self.callable.call(py, args, kwargs)
@@ -327,15 +348,21 @@ impl Owned {
 }
 
 /// Binds `callable` to the calling thread's attempt, if it has one. While `is_tasks_work` has yet to end, no
-/// other task may have the process.
+/// other task may have the process. With `moves_on`, it works for the next task once this one has ended.
 #[pyfunction]
-#[pyo3(signature = (callable, is_tasks_work=false))]
-pub fn owned(py: Python<'_>, callable: Py<PyAny>, is_tasks_work: bool) -> PyResult<Py<PyAny>> {
+#[pyo3(signature = (callable, is_tasks_work=false, moves_on=false))]
+pub fn owned(
+    py: Python<'_>,
+    callable: Py<PyAny>,
+    is_tasks_work: bool,
+    moves_on: bool,
+) -> PyResult<Py<PyAny>> {
     let Some(attempt) = of_this_thread() else { return Ok(callable) };
     let owned = Owned {
         unfinished: Mutex::new(is_tasks_work.then(|| attempt.side_work.get_or_init(Arc::default).clone())),
         attempt,
         callable,
+        moves_on,
         #[cfg(feature = "debugger")]
         serves: hopstep_tracer::searching_step(py),
     };

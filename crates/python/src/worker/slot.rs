@@ -176,7 +176,6 @@ impl Schedule {
         self.live.get(&ticket).map(|live| live.attempt.clone())
     }
 
-    #[cfg(feature = "debugger")]
     pub fn attempts(&self) -> impl Iterator<Item = Arc<Attempt>> {
         self.live.values().map(|live| live.attempt.clone())
     }

@@ -37,7 +37,7 @@ enum Role {
 }
 
 /// A module, a class in it or none, and a function. Keys hold the index, so kept files depend on this order.
-const STAND_INS: [(&str, &str, &CStr, Role, Function); 26] = [
+const STAND_INS: [(&str, &str, &CStr, Role, Function); 27] = [
     ("time", "", c"time", Role::Reads, stand_in::<0>),
     ("time", "", c"time_ns", Role::Reads, stand_in::<1>),
     ("time", "", c"monotonic", Role::Reads, stand_in::<2>),
@@ -64,6 +64,8 @@ const STAND_INS: [(&str, &str, &CStr, Role, Function); 26] = [
     ("_datetime", "datetime", c"now", Role::Reads, stand_in::<23>),
     ("_datetime", "datetime", c"utcnow", Role::Reads, stand_in::<24>),
     ("_datetime", "date", c"today", Role::Reads, stand_in::<25>),
+    // It counts as given no seed, so the next draw tapes the state again.
+    ("_random", "Random", c"setstate", Role::Seeds, stand_in::<26>),
 ];
 /// Each with the flags of its convention.
 static ORIGINALS: [OnceLock<(Function, c_int)>; STAND_INS.len()] =
