@@ -9,6 +9,7 @@ import sys
 
 from hopstep import _core, _ray
 from hopstep._debugged import _hardcoded, _loops, _paced, _subprocesses  # noqa: F401
+from hopstep._files import handlers
 from hopstep._files import worker as _files
 from hopstep._modules import _counters  # noqa: F401
 from hopstep._pickles import _classes, _errors  # noqa: F401
@@ -52,6 +53,7 @@ def main() -> None:
     _output.allow_syncs()
     _hardcoded.install()
     _threads.install()
+    handlers.install()
     sys.meta_path.insert(0, _ray.Alias)
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()

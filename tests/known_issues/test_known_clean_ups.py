@@ -32,6 +32,7 @@ def end_worker():
     while any(os.path.exists(f"/proc/{it}") for it in pids): time.sleep(0.01)
 hopstep.init(), atexit.register(end_worker)
 import m
+hopstep.per_worker('m.atexit')
 """
 
 

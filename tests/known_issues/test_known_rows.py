@@ -17,6 +17,7 @@ def f(): pass
 # The worker joins the thread before it runs its handlers.
 SCRIPT = """
 import os, threading, time, hopstep, m
+hopstep.per_worker('m.atexit')
 def wait():
     while not os.path.exists(m.PATH + '.go'): time.sleep(0.01)
 def task():

@@ -80,6 +80,7 @@ def test_an_exit_handler_spares_a_table_that_its_tasks_have_written(shared_clust
     write_script(STALE, "m.py")
     script = write_script("""
         import hopstep, m, os, time
+        hopstep.per_worker('m.atexit')
         pid = hopstep.get(hopstep.remote(max_calls=1)(m.f).remote())
         m.db().execute('update t set n = 50'), os.mkdir(m.__file__ + '.go')
         while os.path.exists(f'/proc/{pid}'): time.sleep(0.01)

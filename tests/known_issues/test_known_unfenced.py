@@ -86,5 +86,7 @@ def merge():
 def test_a_handler_that_merges_parts_doubles_no_row_where_ptrace_is_refused(
     untraceable, write_script
 ):
-    script = "call(m.f), m.merge(), print(m.ROWS.read_text().split())"
+    script = (
+        "hopstep.per_worker('m.atexit'), call(m.f), m.merge(), print(m.ROWS.read_text().split())"
+    )
     expect(runner(untraceable, write_script)(MERGES, script).stdout, "['task']\n")

@@ -122,6 +122,6 @@ BY_COMMAND = "atexit.register(sh, 'tail -qn1 out/* {} ro\"\"ws; rm -f out/*')"
 def test_a_handler_removes_the_parts_that_it_has_merged(
     shared_cluster, write_script, handler, left
 ):
-    script = "m.ROWS.write_text('client\\n'), call(m.f)\n"
+    script = "hopstep.per_worker('m.atexit'), m.ROWS.write_text('client\\n'), call(m.f)\n"
     script += "print(m.ROWS.read_text().split(), os.listdir(m.OUT))"
     assert runner(shared_cluster, write_script)(MERGES + handler, script).stdout == f"{left}\n"

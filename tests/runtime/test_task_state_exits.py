@@ -1,4 +1,7 @@
-"""A worker's exit handlers and finalisers destroy nothing that another process has written."""
+"""A worker's exit handlers and finalisers destroy nothing that another process has written.
+
+These programs say that each worker is meant to run the handlers.
+"""
 
 import os
 import pickle
@@ -24,6 +27,7 @@ def f(): pass
 # The worker joins the thread before it runs its handlers.
 SCRIPT = """
 import threading, time, m
+hopstep.per_worker('m.atexit')
 def wait():
     while not os.path.exists(GO): time.sleep(0.01)
 def task():

@@ -3,7 +3,6 @@
 import pytest
 from state_scripts import DIFFERS, SECRETS, Refused, after_import, judge, needs, outcome_of
 
-from known_issues.open_bugs import expect, known
 from support import run_script
 
 HEAD = """
@@ -205,7 +204,6 @@ def test_a_change_to_a_getters_database_in_memory_is_refused_on_any_thread(
     assert "StateError: the client has set m.db" in done.stderr
 
 
-@known("a global that no task names is not sent")
 def test_no_exit_handler_has_the_imports_value_of_a_changed_global(
     make_cluster, write_script, tmp_path
 ):
@@ -220,7 +218,7 @@ while os.path.exists(f"/proc/{pid}"):
 print(os.path.exists(f"{m.FOLDER}/test"))
 """
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
-    expect(done.stdout, "False\n")
+    assert done.stdout == "False\n"
 
 
 def test_a_worker_also_imports_a_module_that_has_changed_its_tasks_state(

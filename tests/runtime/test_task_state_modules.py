@@ -693,7 +693,8 @@ def flush():
         file.writelines(PENDING)
 def f(): PENDING.append("task")
 def look(): return open(PATH).read()"""
-    assert run(ENDING.format("m.PENDING.append('client')"), "", {"m": module}) == "task\n"
+    script = ENDING.format("m.PENDING.append('client'); hopstep.per_worker('m.flush')")
+    assert run(script, "", {"m": module}) == "task\n"
 
 
 def test_a_worker_saves_a_whole_table_where_the_client_would(run, tmp_path):
@@ -704,7 +705,9 @@ atexit.register(lambda: json.dump(ROWS, open(PATH, "w")))
 def f(): return ROWS.append("task"), PATH
 def look(): return open(PATH).read()"""
     (tmp_path / "table.json").write_text('["old"]')
-    script = ENDING.format("m.ROWS.append('client'); hopstep.share('m.ROWS')")
+    script = ENDING.format(
+        "m.ROWS.append('client'); hopstep.share('m.ROWS'); hopstep.per_worker('m.atexit')"
+    )
     before = f"os.chdir({str(tmp_path)!r})"
     assert run(script, before, {"m": module}) == '["old", "client", "task"]\n'
 

@@ -10,6 +10,7 @@ from support import run_script
 HEAD = "import atexit, io, logging.handlers, os, shutil, sqlite3, sys\nPATH = __file__ + '.out'\n"
 CALL = """
 import logging, os, sys, threading, time, hopstep, m
+hopstep.per_worker('m.atexit')
 def wait_for(path):
     while not os.path.exists(path): time.sleep(0.01)
 def call(function, meanwhile=int):

@@ -170,7 +170,8 @@ atexit.register(lambda: (NEW, cursor().execute({!r})))
 )
 def test_a_workers_exit_handler_changes_rows_only_for_its_tasks(run, postgres, task, handler, left):
     module = HANDLER.format(postgres, task, handler)
-    assert run(f"{TRIED}{ROWS}{ENDED}print(*m.rows())", "", {"m": module}) == f"{left}\n"
+    script = f"{TRIED}hopstep.per_worker('m.atexit')\n{ROWS}{ENDED}print(*m.rows())"
+    assert run(script, "", {"m": module}) == f"{left}\n"
 
 
 def test_a_workers_exit_handler_leaves_the_clients_keys(run, redis):

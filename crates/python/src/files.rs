@@ -195,7 +195,10 @@ pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     SETTLED.store(asked, Relaxed);
     updating::end_task();
     let judge = || {
-        of_worker!(py, "end_task")?.call1((has_returned,)).and(ignore_failure(py, stray_writes::judge(py)))
+        let handlers = hopstep_discreet::import(py, "hopstep._files.handlers")?;
+        let left = ignore_failure(py, handlers.call_method1("end_task", (has_returned,)).map(drop));
+        let spared = of_worker!(py, "end_task")?.call1((has_returned,));
+        spared.and(ignore_failure(py, stray_writes::judge(py))).and(left)
     };
     in_hook(judge).transpose().map(drop)
 }

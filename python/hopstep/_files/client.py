@@ -130,6 +130,7 @@ def describe() -> bytes:
         checks_seeds=True,
         script=(script, stamp) if stamp else None,
         unfenced=(*sorted(_unfenced),),
+        withholds_handlers=True,
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

@@ -103,6 +103,17 @@ def repeating_import(fencing: contextlib.AbstractContextManager[None]) -> Iterat
 
 
 @contextlib.contextmanager
+def without_work() -> Iterator[None]:
+    """Round a handler that can reach nothing which tasks have left."""
+    global _has_work
+    before, _has_work = _has_work, False
+    try:
+        yield
+    finally:
+        _has_work = before
+
+
+@contextlib.contextmanager
 def finalising_copy(came_ns: int) -> Iterator[None]:
     """Of an object that came from the client at that time, with what it then knew."""
     outer, _this_thread.came_ns = getattr(_this_thread, "came_ns", None), came_ns

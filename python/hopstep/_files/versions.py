@@ -123,6 +123,11 @@ def note_write(path: str, is_whole: bool) -> None:
         _written[path] = None
 
 
+def written_by_task() -> list[str]:
+    """Until it has ended."""
+    return _unstamped[:]
+
+
 def has_written(path: str) -> bool:
     return path in _written
 

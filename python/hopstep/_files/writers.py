@@ -30,8 +30,10 @@ class Written(NamedTuple):
     checks_seeds: bool = False
     # Its path and stamp, by which another machine knows that it has the same disk.
     script: tuple[str, tuple[int, ...]] | None = None
-    # The modules that `per_worker` has named. `None` in a job from before the fence.
+    # The modules and handlers that `per_worker` has named. `None` in a job from before the fence.
     unfenced: tuple[int, ...] | None = None
+    # False in a job that 0.7.0 saved.
+    withholds_handlers: bool = False
 
 
 def key(text: str) -> int:

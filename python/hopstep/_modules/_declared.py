@@ -32,9 +32,12 @@ def per_worker(name: str) -> None:
     Each worker has what its own import and its tasks have made.
 
     The name of a module says that each worker's import of it is meant to change files again.
+    That of an exit handler says that each worker is meant to run it too, and `"db.atexit"`
+    names all that the module registers.
     """
     if not (file := _file_of(name)):
         _declare(name, False)
+        client.lift_fence(name)
     elif _core.installed_bundle():
         return
     elif writers.is_programs(file):
@@ -79,7 +82,7 @@ def _declare(name: str, is_shared: bool) -> None:
     ):
         raise ValueError(f"{name} is not in one of the program's own modules")
     last = name.rpartition(".")[2]
-    if found and found[2] is _contents.Unset and not _is_mentioned(last):
+    if found and found[2] is _contents.Unset and not (_is_mentioned(last) or last == "atexit"):
         raise ValueError(f"there is no {name}, and no code of the program's makes it")
     if is_shared and is_fresh:
         raise ValueError(f'with module_state="fresh" nothing is sent: pass {name} as an argument')

@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
-from hopstep._files import leaving, tables
+from hopstep._files import handlers, leaving, tables
 from hopstep._modules import _leaving, _restore
 from hopstep._pickles import _removals
 from hopstep._workers import _importer
@@ -36,6 +36,8 @@ def _await_callbacks(**options: object) -> None:
 
 
 def clean_up() -> None:
+    with contextlib.suppress(Exception):
+        handlers.settle()
     with leaving.exiting():
         _removals.pass_over_spared_files()
         tables.trace_all()

@@ -1,0 +1,161 @@
+"""A worker does not repeat the program's exit handlers, and a task that leaves one data raises."""
+
+import pytest
+
+from support import run_script
+
+MODULE = """
+import atexit, ctypes, functools, logging, os, shutil, tempfile, threading, weakref
+from pathlib import Path
+OUT, PARTS = Path(__file__).with_name("out"), Path(__file__).with_name("parts")
+PARTS.mkdir(exist_ok=True)
+ROWS, CALLS = [], []
+def emit(*rows):
+    with open(OUT, "a") as file: file.writelines(f"{it} " for it in rows)
+def f(): CALLS.append(1)
+"""
+SCRIPT = """
+import os, sys, time, hopstep
+def call(function):
+    task = hopstep.remote(max_calls=1)(lambda: (function(), os.getpid())[1])
+    try: pid = hopstep.get(task.remote())
+    except hopstep.exceptions.StateError as error: return print(str(error).split('"')[-2])
+    while os.path.exists(f"/proc/{pid}"): time.sleep(0.01)
+import m
+m.emit("client")
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, write_script, tmp_path):
+    def run(module, script="call(m.f)"):
+        """The name that a refusal gives, and the rows once the client has ended."""
+        write_script(MODULE + module, "m.py")
+        done = run_script(write_script(SCRIPT + script), cluster=shared_cluster)
+        return " ".join(done.stdout.split() + (tmp_path / "out").read_text().split())
+
+    return run
+
+
+ONCE = {
+    "a goodbye": "atexit.register(emit, 'end')",
+    "finalize": "weakref.finalize(emit, emit, 'end')",
+    "an old copy": "ROWS += ['end']\natexit.register(lambda: emit(*ROWS))",
+    "a set-up's": "@functools.cache\ndef f(): atexit.register(emit, 'end')",
+    "beside a lazy logger": """
+DB = None
+def db():
+    global DB
+    if DB is None: DB = logging.getLogger("db")
+    return DB
+atexit.register(lambda: emit("end") or db())
+f = db""",
+    "a cached constant": """
+name = functools.cache(lambda: "end")
+atexit.register(lambda: emit(name()))
+def f(): name()""",
+}
+
+
+@pytest.mark.parametrize("name", ONCE)
+def test_only_the_client_runs_a_handler(run, name):
+    assert run(ONCE[name], "m.f(), call(m.f)") == "client end"
+
+
+def test_native_code_leaves_the_clients_rows_though_tasks_have_other_data(run):
+    module = "atexit.register(ctypes.CDLL(None).creat, bytes(OUT), 0o666)"
+    assert run(module, "call(m.f), print(m.OUT.read_text())") == "client"
+
+
+def test_the_clients_buffered_rows_are_saved_once(run):
+    module = "atexit.register(lambda: emit(*ROWS))\ndef f(): len(ROWS)"
+    assert run(module, "m.ROWS.append('row'), call(m.f)") == "client row"
+
+
+def test_a_clean_up_by_pattern_waits_for_the_client(run):
+    module = "atexit.register(lambda: [it.unlink() for it in PARTS.glob('*')])\n"
+    module += "def f(): CALLS.append((PARTS / 'a').write_text('row'))"
+    assert run(module, "call(m.f), print(*os.listdir(m.PARTS))") == "a client"
+
+
+def test_only_the_client_merges_parts(run):
+    module = "atexit.register(lambda: emit(*(it.read_text() for it in PARTS.iterdir())))\n"
+    assert run(module + "def f(): (PARTS / 'a').write_text('row')") == "client row"
+
+
+SAVE = "def save(rows=ROWS): emit(*rows)\n"
+LEFT = {
+    "a default": (SAVE + "atexit.register(save)", "m.save"),
+    "a lambda": ("atexit.register(lambda: emit(*ROWS))", "m.atexit"),
+    "an argument": ("atexit.register(lambda rows: emit(*rows), ROWS)", "m.atexit"),
+    "finalize": (SAVE + "weakref.finalize(emit, save)", "m.save"),
+    "a closing method of its own": (
+        "class Batch:\n    rows = ROWS\n    def flush(self): emit(*self.rows)\n"
+        "    def close(self): self.flush()\natexit.register(Batch().close)",
+        "m.Batch.close",
+    ),
+    "a part of its own": (
+        "def part(): return PARTS / str(os.getpid())\ndef f(): part().write_text('row')\n"
+        "@atexit.register\ndef publish(): part().exists() and emit(part().read_text())",
+        "m.publish",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", LEFT)
+def test_a_task_that_leaves_data_raises_and_names_a_remedy_that_works(run, name):
+    module, label = LEFT[name]
+    script = f"call(m.f), hopstep.per_worker({label!r}), call(m.f)"
+    assert run(f"def f(): ROWS.append('row')\n{module}", script) == f"{label} client row"
+
+
+STILL_RUN = {
+    "it only closes": """
+class Service:
+    def close(self): logging.info("closing"), self.file.close()
+(IT := Service()).file = open(OUT, "a")
+atexit.register(IT.close)
+def f(): IT.file.write("row "), vars(IT).update(calls=1)""",
+    "a timer leaves the row": """
+atexit.register(lambda: emit(*ROWS))
+def add(): threading.main_thread().join(), ROWS.append("row")
+def f(): threading.Thread(target=add).start()""",
+    "no name leads to the row": """
+atexit.register(lambda: emit(*globals()["rows".upper()]))
+def f(): ROWS.append("row")""",
+    "a task registers it": "def f(): atexit.register(emit, 'row')",
+}
+
+
+@pytest.mark.parametrize("name", STILL_RUN)
+def test_a_worker_runs_a_handler_that_the_clients_cannot_stand_for(run, name):
+    assert run(STILL_RUN[name]) == "client row"
+
+
+def test_a_handler_that_is_unregistered_refuses_nothing(run):
+    module = SAVE + "atexit.unregister(atexit.register(save))\ndef f(): ROWS.append('row')"
+    assert run(module) == "client"
+
+
+def test_a_late_import_hides_no_tasks_data(run, write_script):
+    write_script("", "late.py")
+    module = SAVE + "atexit.register(save)\ndef f():\n    ROWS.append('row')\n    import late"
+    assert run(module) == "m.save client"
+
+
+def test_a_worker_removes_the_temporary_folder_of_a_withheld_handler(run, tmp_path):
+    module = f"tempfile.tempdir = {str(tmp_path / 'parts')!r}\nSCRATCH = tempfile.mkdtemp()\n"
+    module += "atexit.register(lambda: (emit('end'), shutil.rmtree(SCRATCH)))"
+    assert (run(module), [*(tmp_path / "parts").iterdir()]) == ("client end", [])
+
+
+def test_an_actors_data_is_saved_as_it_ends(run):
+    script = """
+@hopstep.remote
+class Book:
+    def add(self): return m.ROWS.append("row") or os.getpid()
+pid = hopstep.get((book := Book.remote()).add.remote())
+del book
+while os.path.exists(f"/proc/{pid}"): time.sleep(0.01)
+"""
+    assert run(SAVE + "atexit.register(save)", script) == "client row"
