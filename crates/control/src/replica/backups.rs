@@ -69,6 +69,10 @@ impl Replica {
     async fn begin_backup(&self) -> io::Result<BackupPlace> {
         // A leader that has been deposed unawares lacks what its successor has confirmed.
         self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
+        self.until_it_has_listened().await;
+        if self.life.is_superseded() {
+            return Err(io::Error::other("the cluster was given up"));
+        }
         let (machine, backup) = (self.store.machine.clone(), rand::random());
         let (source, origins) = (self.as_predecessor(), self.store.earlier_ids());
         let frozen = blocking(move || machine.freeze(&source, origins)).await?;

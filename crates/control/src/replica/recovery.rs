@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hopstep_net::connect_tcp;
 use openraft::LogIdOptionExt;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::forks::unseal_forked;
 use super::interim::found_interim;
@@ -27,6 +28,9 @@ use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, Repl
 use crate::{MOVE_OLD_FOLDERS, TOKEN_FILE, Wait, member};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A node that has not answered by then has the round trip of its link measured, and gets this many of those more.
+const MEASURE_AFTER: Duration = Duration::from_millis(250);
+const ROUND_TRIPS: u32 = 6;
 /// Of the addresses where no store is known, a round asks this many.
 pub(super) const ASKED_AT_ONCE: usize = 32;
 const FLOOR_WITHIN: Duration = Duration::from_secs(5);
@@ -263,7 +267,22 @@ pub(super) async fn ask(
         let mut connection = life.dial(address, Purpose::Recover { asker, is_sealed }).await?;
         Ok((connection.recv().await?, connection))
     };
-    within(ANSWER_WITHIN, asking).await
+    tokio::select! {
+        answer = asking => answer,
+        () = until_too_late(address) => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// A frozen or absent node holds a round up for `ANSWER_WITHIN`. One that is only far away gets longer.
+async fn until_too_late(address: &str) {
+    let due = Instant::now() + ANSWER_WITHIN;
+    sleep(MEASURE_AFTER).await;
+    let began = Instant::now();
+    if let Ok(Ok(connection)) = timeout_at(due, connect_tcp(address)).await {
+        drop(connection);
+        return sleep_until(due + began.elapsed() * ROUND_TRIPS).await;
+    }
+    sleep_until(due).await;
 }
 
 fn status(life: &Life) -> io::Result<ReplicaStatus> {

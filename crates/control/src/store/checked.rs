@@ -6,16 +6,19 @@
 use std::fs::File;
 use std::io;
 use std::ops::Bound;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError, WriteTransaction};
+use rustix::io::Errno;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::Fallible;
+use super::{Fallible, unsynced};
 
 /// redb's page, so that only its header is ever read or written in part.
 const BLOCK_BYTES: usize = 4096;
@@ -26,11 +29,18 @@ const UNSEEN: u32 = 0;
 #[error("it is damaged: {0}")]
 pub struct Damaged(String);
 
-/// Set by the first read that finds damage.
-pub type Alarm = watch::Sender<Option<Damaged>>;
+/// Set by the first call that fails or finds damage. redb is of no use after that, whoever has dropped the error.
+pub type Alarm = watch::Sender<Option<String>>;
 
 pub fn create(file: File, cache_bytes: usize, alarm: &Alarm) -> Result<Database, DatabaseError> {
-    let file = Checked { file: FileBackend::new(file), hashes: Mutex::default(), alarm: alarm.clone() };
+    let (handle, has_written) = (file.try_clone()?, AtomicBool::default());
+    let file = Checked {
+        file: FileBackend::new(file),
+        handle,
+        has_written,
+        hashes: Mutex::default(),
+        alarm: alarm.clone(),
+    };
     Database::builder().set_cache_size(cache_bytes).create_with_backend(file)
 }
 
@@ -86,11 +96,20 @@ fn doubt_an_older_commit(header: &mut [u8; 320]) {
 #[derive(Debug)]
 struct Checked {
     file: FileBackend,
+    /// Of the same file.
+    handle: File,
+    has_written: AtomicBool,
     hashes: Mutex<Vec<u32>>,
     alarm: Alarm,
 }
 
 impl Checked {
+    fn watch(&self, outcome: Result<(), BackendError>) -> Result<(), BackendError> {
+        outcome.inspect_err(|why| {
+            self.alarm.send_if_modified(|first| first.is_none() && first.replace(why.to_string()).is_none());
+        })
+    }
+
     /// Gives `visit` the kept hash of each block that the bytes touch, and the hash of their part if it is whole.
     fn each_block(&self, offset: u64, bytes: &[u8], mut visit: impl FnMut(&mut u32, Option<u32>)) {
         let (first, skipped) = (offset as usize / BLOCK_BYTES, offset as usize % BLOCK_BYTES);
@@ -107,7 +126,12 @@ impl Checked {
 
 impl StorageBackend for Checked {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read(offset, out)?;
+        let read = self.handle.read_exact_at(out, offset).map_err(|why| match Errno::from_io_error(&why) {
+            // A bad sector.
+            Some(Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, why),
+            _ => why,
+        });
+        self.watch(read.map_err(Into::into))?;
         let mut is_sound = true;
         self.each_block(offset, out, |kept, found| match found {
             Some(found) if *kept == UNSEEN => *kept = found,
@@ -120,19 +144,22 @@ impl StorageBackend for Checked {
             return Ok(());
         }
         let damage = Damaged(format!("a file's bytes from {offset} are not those that were written"));
-        self.alarm.send_replace(Some(damage.clone()));
-        Err(io::Error::new(io::ErrorKind::InvalidData, damage).into())
+        self.watch(Err(io::Error::new(io::ErrorKind::InvalidData, damage).into()))
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let written = self.file.write(offset, data);
+        // By now redb has locked the file.
+        if !self.has_written.swap(true, Ordering::Relaxed) {
+            self.watch(unsynced::rewrite_if_marked(&self.handle).map_err(Into::into))?;
+        }
+        let written = self.watch(self.file.write(offset, data));
         self.each_block(offset, data, |kept, new| *kept = new.filter(|_| written.is_ok()).unwrap_or(UNSEEN));
         written
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
         self.hashes.lock().truncate(length as usize / BLOCK_BYTES);
-        self.file.set_len(length)
+        self.watch(self.file.set_len(length))
     }
 
     fn len(&self) -> Result<u64, BackendError> {
@@ -140,7 +167,11 @@ impl StorageBackend for Checked {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.file.sync_data()
+        self.watch(self.file.sync_data().inspect_err(|_| {
+            if let Err(why) = unsynced::mark(&self.handle) {
+                tracing::error!("a sync has failed, and that cannot be noted ({why}): reboot this machine");
+            }
+        }))
     }
 
     fn close(&self) -> Result<(), BackendError> {

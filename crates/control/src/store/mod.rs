@@ -14,6 +14,7 @@ mod seal;
 mod subtable;
 #[cfg(test)]
 mod tests;
+mod unsynced;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -128,7 +129,7 @@ impl Store {
         Ok(aside)
     }
 
-    /// Ends once a read has found that a file is not as it was written.
+    /// Ends once a file has failed, or is not as it was written.
     pub async fn damage(&self) -> io::Error {
         drop(self.alarm.subscribe().wait_for(Option::is_some).await);
         self.alarm.borrow().clone().map_or(io::ErrorKind::InvalidData.into(), io::Error::other)
