@@ -12,7 +12,7 @@ from actor_classes import Ledger, await_file
 import hopstep
 from hopstep import get
 from hopstep.exceptions import ActorDiedError, ActorUnavailableError
-from support import PATIENCE, eventually, run_hopstep
+from support import PATIENCE, eventually, is_running, run_hopstep
 
 # An interrupted task has 5 s.
 LONGER_THAN_A_TASKS_CLEAN_UP = 5.5
@@ -124,3 +124,18 @@ def test_a_cancelled_task_can_call_an_actor_as_it_cleans_up(cluster, tmp_path):
     eventually(lambda: get(seats.read.remote()))
     hopstep.cancel(ref)
     eventually(lambda: get(seats.read.remote()) == ["taken", "given back"])
+
+
+def test_six_sixths_of_a_gpu_fit_in_one():
+    with hopstep.init(num_gpus=1):
+        ledgers = [Ledger.options(num_gpus=1 / 6).remote() for _ in range(6)]
+        assert get([it.read.remote() for it in ledgers], timeout=PATIENCE) == [[]] * 6
+
+
+def test_its_end_interrupts_the_methods_on_its_threads(cluster, tmp_path):
+    ledger = Ledger.options(max_concurrency=2).remote()
+    _, pid = get(ledger.where.remote())
+    ledger.stall.remote(tmp_path)
+    eventually((tmp_path / "began").exists)
+    ledger.apply.remote(hopstep.actor.exit_actor)
+    eventually(lambda: not is_running(pid), 30)

@@ -4,11 +4,11 @@ import abc
 import decimal
 
 import pytest
-from actor_classes import Ledger
+from actor_classes import Ledger, await_file
 
 import hopstep
 from hopstep import get
-from support import run_script
+from support import eventually, run_script
 
 BILLER = """
     import abc, hopstep
@@ -78,3 +78,20 @@ def test_a_saved_job_refuses_a_handle_however_it_comes_unless_it_can_find_the_ac
             submit()
     named = Ledger.options(name="rates").remote(7)
     assert [submit().result() for submit in submits(named)] == [[7], [7]]
+
+
+@pytest.mark.parametrize("plain", [Prices, AsyncPrices], ids=["threads", "async"])
+def test_calls_that_overlap_have_decimal_contexts_of_their_own(cluster, tmp_path, plain):
+    def round_up(it):
+        decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+        (tmp_path / "set").touch()
+        if plain is Prices:
+            await_file(tmp_path / "go")
+        return it.round()
+
+    prices = hopstep.remote(max_concurrency=2)(plain).remote(decimal.ROUND_HALF_EVEN)
+    first = prices.__ray_call__.remote(round_up)
+    eventually((tmp_path / "set").exists)
+    assert get(prices.round.remote()) == "2.66"
+    (tmp_path / "go").touch()
+    assert get(first) == "2.67"

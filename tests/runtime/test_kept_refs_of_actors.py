@@ -10,7 +10,27 @@ from actor_classes import Ledger, await_file
 import hopstep
 from hopstep import get
 from hopstep.exceptions import ActorDiedError, ObjectLostError
-from support import PATIENCE, eventually, is_running, run_script
+from support import PATIENCE, eventually, is_running, run_hopstep, run_script
+
+
+def test_a_drain_ends_for_a_clients_ref_that_only_passed_through(make_cluster):
+    cluster = make_cluster(node="n0")
+    ledger, rates = Ledger.options(node="n1").remote(), hopstep.put(7)
+    pass_on = hopstep.remote(node="n2")(lambda refs: get(ledger.add.remote(refs)))
+    get(pass_on.remote([rates]))
+    run_hopstep("drain", "n2", cluster=cluster, timeout=60)
+    assert get(ledger.__ray_call__.remote(lambda it: get(it.entries[0]))) == [7]
+
+
+def test_a_returned_call_keeps_its_argument_when_the_actor_ends(cluster, tmp_path):
+    store, planner = Ledger.remote(), Ledger.remote()
+    price = hopstep.remote(await_file)
+    ref = get(planner.apply.remote(lambda: store.add.remote(price.remote(tmp_path / "go"))))
+    _, pid = get(planner.where.remote())
+    del planner
+    eventually(lambda: not is_running(pid))
+    (tmp_path / "go").touch()
+    assert get(ref, timeout=PATIENCE) == 1
 
 
 @pytest.fixture

@@ -125,3 +125,12 @@ def test_a_map_never_gives_a_later_ones_results(cluster):
     assert [next(taxes) for _ in range(4)] == [0, 7, 14, 21]
     chained = pool.map(times(2), pool.map(times(3), range(4)))
     assert (list(taxes), list(chained)) == ([], [0, 6, 12, 18])
+
+
+def test_a_value_whose_call_raises_costs_no_other_result(cluster):
+    pool = ActorPool([Ledger.remote()])
+    for number in 1, 0, 2:
+        pool.submit(lambda ledger, it: ledger.apply.remote(abs, 4 // it), number)
+    with pytest.raises(ZeroDivisionError):
+        pool.get_next()
+    assert [pool.get_next(), pool.get_next(), pool.has_next()] == [4, 2, False]

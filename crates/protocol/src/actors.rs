@@ -227,6 +227,18 @@ pub enum ActorMessage {
     InDoubt(TaskId),
     /// Executor to caller, ahead of the verdicts of calls that may be sent again: no later one is taken before an `Open`.
     Shut(TaskId),
+    /// Caller to executor: run this call even if I am evicted.
+    Bequeath {
+        call: TaskId,
+        keeps_answer: bool,
+    },
+    /// An instance's node to the node that lent it these refs. Answered by `IsClients`, for each of which that is so.
+    Whose(Vec<ObjectId>),
+    IsClients {
+        object: ObjectId,
+        client: PeerId,
+        gateway: PeerId,
+    },
 }
 
 impl ActorMessage {

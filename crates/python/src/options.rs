@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::actors::{GPU, Resources, custom_resources};
+use hopstep_protocol::actors::{GPU, Resources, custom_resources, thousandths};
 use hopstep_protocol::limits::MAX_RETURNS;
 use hopstep_protocol::tapes::Taping;
 use hopstep_protocol::{Affinity, Options};
@@ -155,13 +155,12 @@ impl<'py> Given<'_, 'py> {
 
     fn milli_cpus(self) -> PyResult<u32> {
         let cpus: f64 = self.checked("a number from 0 to 4096", |cpus| (0.0..=MAX_CPUS).contains(cpus))?;
-        Ok((cpus * 1000.0).round() as u32)
+        Ok(thousandths(cpus) as u32)
     }
 
     fn milli_gpus(self) -> PyResult<u64> {
         let fits = |gpus: &f64| (0.0..=MAX_CPUS).contains(gpus) && (*gpus < 1.0 || gpus.fract() == 0.0);
-        self.checked("a fraction of one, or a whole number up to 4096", fits)
-            .map(|gpus| ((gpus * 1000.0).round() as u64).max((gpus > 0.0).into()))
+        self.checked("a fraction of one, or a whole number up to 4096", fits).map(thousandths)
     }
 
     fn bytes(self) -> PyResult<u64> {

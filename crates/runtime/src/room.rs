@@ -119,7 +119,8 @@ pub(crate) fn poll_if_full_of_code(rt: &mut Runtime<impl Host>) {
 fn blocked_by(rt: &Runtime<impl Host>, by: Ticket) -> Option<Children> {
     let children = &rt.executor.get(&by)?.children;
     [Children::Held, Children::Moving].into_iter().find(|&children_kind| {
-        let unfinished = children.iter().rev().filter_map(|child| rt.owner.get(child));
+        let unfinished = children.iter().rev().copied().chain(crate::actors::unsent_calls(rt, by));
+        let unfinished = unfinished.filter_map(|child| rt.owner.get(&child));
         let among = unfinished.filter(|child| child.debug.is_held() == (children_kind == Children::Held));
         let mut bytes = 0;
         is_too_large(rt, children_kind)

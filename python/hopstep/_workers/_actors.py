@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import contextvars
 import inspect
+import sys
 import threading
 import traceback
 from typing import Any
@@ -76,6 +77,13 @@ def _run(instance: object, letter: _core.Letter) -> None:
 def _adopt(constructors: contextvars.Context) -> None:
     for variable, value in constructors.items():
         variable.set(value)
+    _own_decimal_context()
+
+
+def _own_decimal_context() -> None:
+    """It is changed in place, so calls that overlap must not share one."""
+    if hasattr(decimal := sys.modules.get("decimal"), "setcontext"):
+        decimal.setcontext(decimal.getcontext().copy())  # type: ignore[union-attr]
 
 
 def _serve_threaded(instance: object, threads: int) -> None:
@@ -83,13 +91,27 @@ def _serve_threaded(instance: object, threads: int) -> None:
         threads, initializer=_adopt, initargs=(contextvars.copy_context(),)
     )
     calls: dict[int, Any] = {}
+    busy: set[int] = set()
+
+    def run(letter: _core.Letter) -> None:
+        busy.add(threading.get_ident())
+        try:
+            _run(instance, letter)
+        finally:
+            busy.discard(threading.get_ident())
+
     try:
         while True:
-            _start(
-                calls, lambda letter: pool.submit(_run, instance, letter), *_core.next_mail(threads)
-            )
+            _start(calls, lambda letter: pool.submit(run, letter), *_core.next_mail(threads))
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
+        import ctypes
+
+        # Only this thread has had the interrupt, and the process's exit would wait for the others.
+        for thread in busy.copy():
+            ctypes.pythonapi.PyThreadState_SetAsyncExc(
+                ctypes.c_ulong(thread), ctypes.py_object(KeyboardInterrupt)
+            )
 
 
 def _start(
@@ -123,6 +145,7 @@ async def _serve_async(
 
     async def run(letter: _core.Letter) -> None:
         try:
+            _own_decimal_context()
             async with turns:
                 method, args, kwargs = letter.open(instance)
                 value = method(*args, **kwargs)

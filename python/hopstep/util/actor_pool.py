@@ -74,7 +74,17 @@ class ActorPool:
             raise StopIteration("the pool has no more results")
         ready, _ = _core.wait(refs, timeout=timeout)
         if ready or drops:
-            self._free(self._running.pop((ready or refs)[0]))
+            actor = self._running[done := (ready or refs)[0]]
+            # If the next value's call raises, this result is still there.
+            following = None
+            if self._waiting:
+                fn, value = self._waiting.popleft()
+                following = fn(actor, value)
+            del self._running[done]
+            if following is None:
+                self._idle.append(actor)
+            else:
+                self._running[following] = actor
         if not ready:
             raise TimeoutError(f"the pool had no result within {timeout} s")
         return ready[0]

@@ -136,7 +136,7 @@ pub(super) fn seek_heirs(rt: &mut Runtime<impl Host>) {
 }
 
 /// Such an attempt is not abandoned with its owner, or with the channel to that.
-pub fn outlives_loss(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+pub(super) fn outlives_loss(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempt = &rt.executor[&ticket];
     rt.actors.heirs.instances.get(&attempt.spec.call.task) == Some(&ticket)
         && !attempt.owner.is_guest()

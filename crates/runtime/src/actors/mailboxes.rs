@@ -13,7 +13,7 @@ use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
 use hopstep_protocol::{Failure, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{exits, heirs, kills, lives, names, send};
+use super::{bequests, exits, heirs, kills, lenders, lives, names, send};
 use crate::agent::DebugAttempt;
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
@@ -95,6 +95,8 @@ pub(super) fn ask_for_mail(
         // This wait never ends, so the instance holds no slot.
         executor::begin_wait(rt, by);
         send(rt, owner, ActorMessage::Started { actor, epoch, concurrency });
+        let given = rt.executor[&by].given_refs().collect();
+        lenders::ask_whose(rt, given);
     }
     let mailbox = rt.actors.mailboxes.entry(actor).or_insert_with(|| {
         let (callers, waiting, delivered, withdrawn, request, answers) = Default::default();
@@ -231,7 +233,10 @@ fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
 fn await_lease(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) else { return };
     rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
-    if rt.now >= *mailbox.fails_at.get_or_insert(rt.now + LEASE_PATIENCE) {
+    // A pause fails no call.
+    if rt.executor[&mailbox.instance].debug.is_protected() {
+        mailbox.fails_at = None;
+    } else if rt.now >= *mailbox.fails_at.get_or_insert(rt.now + LEASE_PATIENCE) {
         mailbox.fails_at = Some(rt.now + FAIL_EVERY);
         let whom = if rt.host.has_lease() { "the oldest node" } else { "the voters" };
         let why = format!("actor {actor} is unavailable: {} cannot reach {whom}", rt.name);
@@ -251,6 +256,7 @@ pub fn look_again(rt: &mut Runtime<impl Host>) {
     rt.actors.changed.extend(rt.actors.mailboxes.keys());
     names::serve_deferred(rt);
     kills::repeat(rt);
+    bequests::drop_old_answers(rt);
     resources::pass_on_waiting(rt);
 }
 
@@ -319,7 +325,9 @@ pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
     }
     agent::delivering(rt, instance, &mut letters, is_idle);
     let payloads = letters.iter().flat_map(|letter| letter.deps.iter().chain([&letter.spec.call.args]));
-    payloads.flat_map(|payload| &payload.refs).for_each(|id| objects::grant(rt, worker, *id));
+    let given = Vec::from_iter(payloads.flat_map(|payload| &payload.refs).copied());
+    given.iter().for_each(|id| objects::grant(rt, worker, *id));
+    lenders::ask_whose(rt, given);
     let reply = Reply::Actors(Box::new(ActorReply::Mail(letters, withdrawn)));
     rt.host.tell(worker, ToWorker::Reply { request, reply, aside, is_childless: false });
 }

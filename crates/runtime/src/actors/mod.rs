@@ -2,9 +2,11 @@
 //!
 //! Neither has a launcher. So neither is passed to a later owner, or abandoned with a parent.
 
+mod bequests;
 mod exits;
 mod heirs;
 mod kills;
+mod lenders;
 mod listing;
 mod lives;
 mod mailboxes;
@@ -19,13 +21,13 @@ use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 
+pub use self::bequests::{keeper_of, note_borrower, note_caller_finished};
 pub use self::exits::note_exited;
-pub use self::heirs::outlives_loss;
 pub use self::listing::list;
 pub use self::lives::{claims_again, is_heritable, loans_in_wills, note_given_up, note_sent};
 pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
-pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route};
+pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route, unsent_calls};
 use self::wills::Then;
 use crate::{Host, Runtime, agent, owner, requests, resources};
 
@@ -39,6 +41,7 @@ pub struct Actors {
     deputies: wills::Deputies,
     heirs: heirs::Heirs,
     exits: exits::Exits,
+    bequests: bequests::Bequests,
     /// The handles here that a process has had as such, and whether the registrar has found each. Not all have a route.
     handles: BTreeMap<TaskId, bool>,
     /// The routes that lead to a `Queue`.
@@ -147,7 +150,10 @@ pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
 
 pub fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
     match rt.executor[&ticket].spec.call.options.actor() {
-        Some(&Part::Method(actor)) => mailboxes::withdraw(rt, actor, ticket),
+        Some(&Part::Method(actor)) => {
+            mailboxes::withdraw(rt, actor, ticket);
+            bequests::note_concluded(rt, ticket, verdict);
+        }
         _ => {
             mailboxes::close(rt, ticket, verdict);
             heirs::note_concluded(rt, ticket, verdict);
@@ -155,6 +161,11 @@ pub fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Opti
             lives::end_made_by(rt, ticket, "the actor that made it has ended");
         }
     }
+}
+
+/// Such an attempt is not abandoned with its lost owner.
+pub fn outlives_loss(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    heirs::outlives_loss(rt, ticket) || bequests::goes_on(rt, ticket)
 }
 
 pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessage) {
@@ -170,6 +181,11 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
             mailboxes::stop(rt, from, actor, restarts, is_forced)
         }
         ActorMessage::InDoubt(actor) => lives::settle_doubt(rt, from, actor),
+        ActorMessage::Whose(refs) => lenders::tell_whose(rt, from, refs),
+        ActorMessage::IsClients { object, client, gateway } => {
+            lenders::turn_to_client(rt, from, object, client, gateway)
+        }
+        ActorMessage::Bequeath { call, keeps_answer } => bequests::take(rt, from, call, keeps_answer),
         ActorMessage::Shut(actor) => routes::note_shut(rt, from, actor),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
@@ -232,6 +248,7 @@ pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     routes::lose_peer(rt, peer);
     lives::lose_node(rt, peer);
     exits::lose_owner(rt, peer);
+    bequests::lose_owner(rt, peer);
     if !peer.is_guest() {
         wills::choose_deputies(rt, Some(peer));
         heirs::seek_heirs(rt);

@@ -6,7 +6,7 @@ use hopstep_protocol::actors::{ActorMessage, Place};
 use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{names, send};
+use super::{bequests, lenders, names, send};
 use crate::owner::OwnedState;
 use crate::{Host, Runtime, agent, executor, objects, owner};
 
@@ -87,9 +87,17 @@ pub(super) fn call(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, ac
     let route = rt.actors.routes.entry(actor).or_default();
     route.calls.insert(call.task, (turn, call.args.bytes.len(), job));
     route.unsent.insert(turn, call.task);
+    bequests::note_made(rt, by, call.task);
     owner::own_for_actor(rt, call);
     results.for_each(|id| objects::grant(rt, worker, id));
     rt.actors.changed.insert(actor);
+}
+
+/// Those of the attempt's calls that wait here. An actor's calls of itself wait for it, so they do not count.
+pub fn unsent_calls<H: Host>(rt: &Runtime<H>, by: Ticket) -> impl Iterator<Item = TaskId> {
+    let own = rt.executor.get(&by).map(|attempt| attempt.spec.call.task);
+    let routes = rt.actors.routes.iter().filter(move |(actor, _)| Some(**actor) != own);
+    routes.flat_map(move |(_, route)| route.unsent.range((by, 0)..=(by, u64::MAX)).map(|(_, call)| *call))
 }
 
 /// The attempt that made a method's call. The refs in its result are that one's to pass on.
@@ -119,6 +127,7 @@ pub(super) fn note_ended(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskI
     if route.unsent.remove(&turn).is_none() {
         route.sent_bytes = route.sent_bytes.saturating_sub(bytes);
     }
+    bequests::note_ended(rt, turn.0, task);
     objects::release(rt, actor.result(0));
 }
 
@@ -262,6 +271,7 @@ fn send_calls(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId, epoch: u
             send(rt, node, ActorMessage::CalledBy { actor, call: task, job });
         }
         owner::dispatch(rt, task, node);
+        bequests::note_sent(rt, task);
     }
 }
 
@@ -306,19 +316,8 @@ pub fn queues<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = TaskId> {
 
 pub(super) fn take_place(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, place: Place) {
     if change(rt, actor).is_some_and(|route| route.asked.take_if(|asked| *asked == from).is_some()) {
-        if let Place::At { client: Some((client, gateway)), .. } = place
-            && !rt.me.is_guest()
-            && !from.is_guest()
-            && client.is_guest()
-            && !rt.peers.is_gone(client)
-        {
-            let has_route = rt.host.route_to(client).is_some();
-            if has_route || rt.peers.live.contains_key(&gateway) {
-                if !has_route {
-                    rt.host.route_hint(client, gateway);
-                }
-                objects::turn(rt, actor.result(0), from, client);
-            }
+        if let Place::At { client: Some((client, gateway)), .. } = place {
+            lenders::turn_to_client(rt, from, actor.result(0), client, gateway);
         }
         set_place(rt, actor, place);
     }

@@ -138,7 +138,10 @@ pub(super) fn choose_deputies(rt: &mut Runtime<impl Host>, lost: Option<PeerId>)
     if !rt.actors.deputies.are_wanted {
         return;
     }
-    let chosen = Vec::from_iter(rt.actors.names.by_age().filter(|node| *node != rt.me).take(DEPUTIES));
+    let mut chosen = Vec::from_iter(rt.actors.names.by_age().filter(|node| *node != rt.me).take(DEPUTIES));
+    // It is the heir if this whole zone is lost.
+    let abroad = rt.actors.names.by_age().find(|node| rt.peers.zone_of(*node) != rt.peers.zone_of(rt.me));
+    chosen.extend(abroad.filter(|node| !chosen.contains(node)));
     rt.actors.deputies.noted.retain(|deputy, _| chosen.contains(deputy) && Some(*deputy) != lost);
     for deputy in chosen {
         if rt.actors.deputies.noted.contains_key(&deputy) {

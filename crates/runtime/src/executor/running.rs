@@ -131,6 +131,9 @@ pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if attempt.footprint.is_none() {
         rt.executor.blocking_history.note_never_blocked(attempt.spec.call.function);
     }
+    if !attempt.given_up {
+        crate::actors::note_caller_finished(rt, ticket);
+    }
 }
 
 /// Asks a running attempt to end. Its slot goes to another process, and its own is never used again: even in a wait,

@@ -173,6 +173,7 @@ fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// Answers `Borrow`, even for a freed ref, which then reads as lost. Loans left with other peers could form a cycle.
 pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+    crate::actors::note_borrower(rt, id);
     lend(rt, to, id);
     rt.send(to, Message::Lent(id));
 }

@@ -86,7 +86,8 @@ pub fn transfer_refs(
     for id in foreign {
         let loan = loans::lend(rt, later_owner, id);
         transfer.loans.push(loan);
-        if let Some(owner) = heir_to_name(rt, later_owner, maker, id) {
+        let keeper = maker.and_then(|_| crate::actors::keeper_of(rt, id)).filter(|it| *it != later_owner);
+        if let Some(owner) = keeper.or_else(|| heir_to_name(rt, later_owner, maker, id)) {
             loans::lend(rt, later_owner, id);
             transfer.loans.push(Loan { owner, ..loan });
         }

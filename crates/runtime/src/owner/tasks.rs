@@ -728,6 +728,10 @@ pub fn give_away(rt: &mut Runtime<impl Host>, refs: &[ObjectId]) {
         {
             owned.is_given_away = true;
             unvisited.extend(owned.spec.call.refs());
+        } else if let Some(owned) = object.task.and_then(|task| rt.owner.tasks.get(&task))
+            && owned.spec.call.options.callee().is_some()
+        {
+            unvisited.extend(owned.spec.call.refs());
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::actors::{ActorMessage, Name};
+use hopstep_protocol::actors::{ActorMessage, Life, Name, Part, WillChange};
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{Mint, PeerId, TaskId, WorkerId};
+use hopstep_protocol::{Member, Mint, PeerId, TaskId, WorkerId};
 
 use super::executor::Scene;
-use super::{CLIENT, SECOND};
+use super::{CLIENT, SECOND, call, the_node};
 
 const ASKER: PeerId = PeerId::guest(0xa2);
 
@@ -82,4 +82,22 @@ fn a_lost_owners_name_is_free_after_two_seconds() {
     scene.node.on_peer_lost(CLIENT);
     passes(&mut scene, 21, SECOND / 10);
     assert_eq!(outcomes(&mut scene), (vec![], vec![1]));
+}
+
+#[test]
+fn a_will_is_kept_outside_its_owners_zone() {
+    let mut scene = Scene::new();
+    for (number, zone) in [(2, ""), (3, ""), (4, ""), (5, "east"), (6, "east")] {
+        let (name, peer) = (format!("n{number}"), PeerId::node(number));
+        scene.node.on_member(&Member { name, peer, number, zone: zone.into(), ..the_node() });
+    }
+    let life = Life { name: None, is_detached: true, concurrency: None, description: "".into() };
+    let mut call = Box::new(call(actor()));
+    call.options.change_process(|process| process.actor = Some(Part::Life(life.into())));
+    let (blobs, loans, values) = Default::default();
+    hears(&mut scene, CLIENT, ActorMessage::Keep { call, blobs, loans, values });
+    let is_will = |it: &ActorMessage| matches!(it, ActorMessage::Will(_, WillChange::Deposit(_)));
+    let wills =
+        scene.node.host.sent.iter().filter(|(_, it)| matches!(it, Message::Actors(it) if is_will(it)));
+    assert_eq!(Vec::from_iter(wills.map(|(deputy, _)| *deputy)), [2, 3, 5].map(PeerId::node));
 }

@@ -1,0 +1,49 @@
+"""A call outlives the node of a task that has made it and ended."""
+
+from actor_classes import Ledger, await_file
+
+import hopstep
+from hopstep import get
+from support import PATIENCE, eventually
+
+
+def test_its_calls_run_and_those_that_it_returned_give_their_values(make_cluster, tmp_path):
+    @hopstep.remote(node="n2")
+    def order(ledger):
+        get(ledger.read.remote())
+        ledger.stall.remote(tmp_path)
+        booked = ledger.add.remote("booked")
+        for number in range(300):
+            ledger.add.remote(number)
+        return booked, hopstep.remote(repr).remote(ledger.add.remote("last"))
+
+    cluster = make_cluster(node="n0")
+    ledger, other = Ledger.options(node="n1").remote(), Ledger.options(node="n1").remote()
+    get(ledger.read.remote())
+    keeper = Ledger.options(node="n2").remote()
+    refs = get(order.remote(ledger))
+    # This takes the same channel, behind all that was said of the calls.
+    get(keeper.apply.remote(lambda: get(other.read.remote())))
+    cluster.kill("n2")
+    eventually(lambda: "n2" not in hopstep.nodes(), PATIENCE)
+    (tmp_path / "go").touch()
+    assert get(list(refs), timeout=PATIENCE) == [1, "302"]
+    assert get(ledger.read.remote()) == ["booked", *range(300), "last"]
+
+
+def test_a_task_that_feeds_a_slow_actor_is_held_back(make_cluster, tmp_path):
+    @hopstep.remote(max_retries=0)
+    def feed(sink):
+        sink.stall.remote(tmp_path)
+        for number in range(45):
+            sink.apply.remote(len, bytes(16 << 20))
+            (tmp_path / f"sent{number}").touch()
+
+    make_cluster(1, 1)
+    feeder = feed.remote(Ledger.remote())
+    eventually((tmp_path / "sent31").exists, PATIENCE)
+    # The only slot is free once the feeder blocks, or has ended.
+    get(hopstep.remote(await_file).remote(tmp_path))
+    assert not (tmp_path / "sent44").exists()
+    (tmp_path / "go").touch()
+    get(feeder, timeout=PATIENCE)
