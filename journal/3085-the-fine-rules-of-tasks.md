@@ -209,8 +209,7 @@ client, which find what it left, as later calls in one script would. No other cl
 
 - **Waiting** on a ref, for room to launch, or for over 100 ms in `submit`, frees the task's slot. So does holding an unfinished `ref.future()`. An import frees it for other clients only, and a sleep does not. A task takes its slot back at once,
   and one that is known to wait within 2 ms starts without one, so a node can briefly run more tasks than it has slots.
-- **Context variables** start as the task's imports left them, and what the task sets ends with it. Only a task that is
-  the first in its process to import some module passes its own on.
+- **Context variables** start as the task's imports left them, and what the task sets ends with it.
 - **Threads that a task starts** with `threading.Thread`, and jobs that it gives a `ThreadPoolExecutor`, belong to it
   until it ends. They can launch, wait and call `current()`. If one is still running your code when the task ends, the process
   takes no other task, and ends as a script would. Threads that a library or an import starts do not count.
@@ -233,7 +232,7 @@ client, which find what it left, as later calls in one script would. No other cl
 With `shares_process=True`, a waiting task keeps only a thread, and other such tasks of its client run in its process meanwhile.
 Use it for very deep recursion or thousands of waiting tasks, in functions that change no process-wide state.
 
-- Such a task is not on the main thread. It starts with no context variables.
+- Such a task is not on the main thread. It starts with the context variables that imports and its launch have set.
 - An interrupt reaches it only between two lines of Python, so it wakes no sleep.
 - If a neighbour crashes the process, the task runs again, at no cost to its retries, and in a process of its own, or on a [crowded](../docs/tasks.md#memory) node with other such tasks. A task with no retries would fail, so it shares only
   on a [crowded](../docs/tasks.md#memory) node where its own job's waiting tasks have an eighth of the processes, and at least 16.

@@ -12,7 +12,7 @@ use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
 use crate::refs::ObjectRef;
 use crate::worker::mailbox;
-use crate::{errors, launch, options};
+use crate::{briefings, errors, launch, options};
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Method>()?;
@@ -32,6 +32,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(note_queue, module),
         wrap_pyfunction!(mailbox::end_actor, module),
         wrap_pyfunction!(mailbox::end_constructor, module),
+        wrap_pyfunction!(mailbox::is_between_calls, module),
         wrap_pyfunction!(mailbox::next_mail, module),
     ];
     functions.into_iter().try_for_each(|function| module.add_function(function?))
@@ -100,7 +101,14 @@ fn create_actor(
         process.resources.extend((cpus > 0).then(|| (CPU.into(), cpus)));
         process.max_calls = 1;
     });
-    launch::launch(life, &options, args, Some(kwargs))
+    let (py, link) = (life.py(), Caller::here(life.py())?.link);
+    (!link.is_worker()).then(|| crate::files::before_launch(py)).transpose()?;
+    let edition = crate::files::edition();
+    let handle = launch::launch(life, &options, args, Some(kwargs))?;
+    if !link.is_worker() {
+        briefings::note_actor(handle.cast_bound::<ObjectRef>(py)?.get().id.0, life, edition)?;
+    }
+    Ok(handle)
 }
 
 /// The ref and the description of the actor with this name, or else of this detached one, or else of the caller's own.
@@ -240,7 +248,11 @@ impl Method {
         if !caller.link.is_worker() {
             crate::log_records::note_launch(py, task, options.returns, true)?;
         }
-        invocation.send_call(&caller, call, |launch| {
+        let briefing = briefings::before_call(py, &caller.link, self.handle.get().id.0)?;
+        invocation.send_call(&caller, call, |mut launch| {
+            if let Some(briefing) = &briefing {
+                launch.call.args.bytes = [briefing, &launch.call.args.bytes[..]].concat().into();
+            }
             caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
             caller.link.send(FromWorker::Launch(launch));
             Ok(())

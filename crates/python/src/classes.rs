@@ -52,6 +52,29 @@ pub fn begin_task() {
     drop(last);
 }
 
+/// Whether this is the thread of a task in a shared worker.
+pub fn is_shared() -> bool {
+    OF_THREAD.try_with(|it| it.borrow().is_some()).unwrap_or(false)
+}
+
+/// For a wait in which other tasks may run in this process.
+pub fn keeping<T>(py: Python<'_>, wait: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+    let copies = || imported!(py, "hopstep._pickles._classes", "_copies")?.getattr(intern!(py, "data"));
+    if !is_shared() || !copies()?.is_truthy()? {
+        return wait();
+    }
+    let had = unseen(|| imported!(py, "hopstep._pickles._neighbours", "note")?.call0())?;
+    let outcome = wait();
+    let put_back = unseen(|| imported!(py, "hopstep._pickles._neighbours", "put_back")?.call1((had,)));
+    outcome.and_then(|outcome| put_back.map(|_| outcome))
+}
+
+fn unseen<T>(work: impl FnOnce() -> T) -> T {
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    work()
+}
+
 #[pyfunction]
 pub fn turns_begun() -> u64 {
     COUNT.load(Relaxed)

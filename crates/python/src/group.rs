@@ -17,7 +17,7 @@ use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
 use crate::state::stored::{self, State};
 use crate::state::{self, Scope, Watch};
-use crate::{files, imported};
+use crate::{files, import_contexts, imported};
 
 type Members = Vec<Py<RemoteFunction>>;
 
@@ -171,8 +171,12 @@ impl Received {
             files::learn(py, &self.pickle)?;
         }
         classes::begin_task();
+        import_contexts::catch_up(py)?;
         match &self.state {
-            Some((id, bytes)) => stored::enter(py, link, *id, bytes)?,
+            Some((id, bytes)) => {
+                stored::enter(py, link, *id, bytes)?;
+                classes::is_shared().then(|| stored::keep_for_task(py)).transpose()?;
+            }
             None => stored::leave(py)?,
         }
         cfg_select! {
@@ -196,6 +200,13 @@ impl Received {
             }
         };
         classes.enter(py)?;
+        // A neighbour may have imported its modules meanwhile.
+        if classes::is_shared() {
+            import_contexts::catch_up(py)?;
+            if self.state.is_some() {
+                imported!(py, "hopstep._modules._counters", "set_variables")?.call0()?;
+            }
+        }
         members.get(index as usize).map(|member| member.get().function(py).cloned()).transpose()
     }
 

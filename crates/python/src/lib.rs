@@ -1,6 +1,7 @@
 //! The Python extension: task API and worker loop.
 
 mod actors;
+mod briefings;
 mod buffers;
 mod bundle;
 mod callback_thread;
@@ -16,6 +17,7 @@ mod files;
 mod flat;
 mod function;
 mod group;
+mod import_contexts;
 mod inbox;
 mod labels;
 mod launch;

@@ -216,7 +216,7 @@ impl Caller {
                 reply
             }
             (Port::Worker(worker), Some(attempt)) => {
-                let ask = || worker.ask(py, attempt, request, &message, slot);
+                let ask = || crate::classes::keeping(py, || worker.ask(py, attempt, request, &message, slot));
                 #[cfg(feature = "debugger")]
                 if hopstep_tracer::Flag::Confined.is_set() || attempt.tape.is_some() {
                     return hopstep_tracer::out_of_line(|| {

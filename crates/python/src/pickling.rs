@@ -244,6 +244,7 @@ impl Received {
         bytes: Bytes,
         buffers: Views<'py>,
     ) -> PyResult<Bound<'py, PyAny>> {
+        let bytes = crate::briefings::take(py, bytes)?;
         let _uncollected = uncollected_over(py, bytes.len());
         let granted = |id| Some(self.refs.get(&ObjectId(TaskId::from_bytes(id)))?.bind(py).as_any().clone());
         if let Some(value) = hopstep_plain::read(py, &bytes, granted) {

@@ -20,7 +20,7 @@ from pathlib import PurePath
 from types import CodeType, FrameType, FunctionType
 from typing import Any, Literal, NamedTuple
 
-from hopstep import _core
+from hopstep import _context, _core
 from hopstep._context import RuntimeContext
 from hopstep._files import (
     appending,
@@ -62,6 +62,7 @@ class _Repeat(NamedTuple):
     raw: io.FileIO
     scratch: int | None
     error: StateError
+    task: str | None
 
 
 class _First(NamedTuple):
@@ -74,6 +75,8 @@ class _First(NamedTuple):
     task: str | None
     is_log: bool
     rival: rivals.Rival | None
+    # An actor keeps files open between its calls as any object may, and needs no set-up for that.
+    is_actors: bool
 
 
 plain_open = io.open
@@ -95,6 +98,8 @@ _unsettled: list[_First] = []
 # By task.
 _refusals: dict[str | None, StateError] = {}
 _this_thread = threading.local()
+# Not that of a process which a task has forked.
+_workers_pid = 0
 
 
 def learn(description: bytes) -> None:
@@ -106,7 +111,8 @@ def learn(description: bytes) -> None:
 
 
 def spare(new: writers.Written) -> None:
-    global _written
+    global _written, _workers_pid
+    _workers_pid = os.getpid()
     for path, (inode, known) in _written.files.items():
         new.files[path] = inode, list({*known, *new.files.get(path, (0, []))[1]})
     _written = new._replace(
@@ -232,7 +238,9 @@ def _may_skip(code: CodeType, offset: int) -> bool:
 def _is_set_up(code: CodeType) -> bool:
     """Whether it is cached, or tests a global or an attribute that it assigns."""
     steps = [it for it in dis.get_instructions(code) if it.opname != "TO_BOOL"]
-    stored = {it.argval for it in steps if it.opname in _STORES}
+    stored = {
+        it.argval for it in steps if it.opname in _STORES and not _is_actors_own(code, it, steps)
+    }
     for it, then in itertools.pairwise(steps):
         is_tested = it.opname in ("LOAD_GLOBAL", "LOAD_ATTR") and then.opname.startswith("POP_JUMP")
         if is_tested and it.argval in stored:
@@ -243,6 +251,18 @@ def _is_set_up(code: CodeType) -> bool:
     wrapped += [vars(it).get("__wrapped__") for it in wrapped if type(it) is FunctionType]
     is_cached = any(getattr(it, "__code__", None) is code for it in wrapped)
     return is_cached or code.co_name in ("__getattr__", "__missing__")
+
+
+def _is_actors_own(code: CodeType, store: dis.Instruction, steps: list[dis.Instruction]) -> bool:
+    """An attribute of the actor's instance, which is in no other process to have been set up."""
+    kinds = _context.actors_class.__mro__ if _context.actors_class else ()
+    is_method = code.co_qualname.rpartition(".")[0] in [it.__qualname__ for it in kinds]
+    if not (is_method and code.co_argcount and store.opname == "STORE_ATTR"):
+        return False
+    holder = steps[steps.index(store) - 1]
+    # From Python 3.13, one instruction may load two variables.
+    name = holder.argval[-1] if type(holder.argval) is tuple and holder.argval else holder.argval
+    return holder.opname.startswith(("LOAD_FAST", "LOAD_DEREF")) and name == code.co_varnames[0]
 
 
 def _error(path: str, remedy: str = _REPEATED) -> StateError:
@@ -486,7 +506,11 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     # A rival would keep one with no buffer open, after the program has dropped it.
     has_rival = may_race and (is_buffered or is_second)
     rival = rivals.Rival(raw, is_second, is_buffered) if has_rival else None
-    _firsts[path] = _First(path, mark, frames[0].f_code, weakref.ref(opened), task, is_log, rival)
+    is_actors = _context.is_actor and not any(
+        writers.is_import(it) or _is_set_up(it.f_code) for it in frames
+    )
+    code, weak = frames[0].f_code, weakref.ref(opened)
+    _firsts[path] = _First(path, mark, code, weak, task, is_log, rival, is_actors)
     _unsettled.append(_firsts[path])
     _core.settle_files_soon()
     return opened
@@ -510,6 +534,8 @@ def _settle_firsts(has_returned: bool) -> None:
         if not (raw := appending.raw_of(file := first.file())):
             if first.is_log:
                 marks.put(first.path, None)
+        elif first.is_actors and not first.is_log:
+            continue
         elif first.task not in (task, None):
             _unsettled.append(first)
             _core.settle_files_soon()
@@ -564,7 +590,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if repeater == "set-up" and package == "logging":
         return _core.unfenced(lambda: plain_open(file, mode.replace("w", "a"), *args, **options))
     # It may be mapped, and so outlive its descriptor.
-    if "+" in mode:
+    if "+" in mode or (repeater == "set-up" and not is_empty and not _will_be_judged()):
         raise _error(path)
     # An empty one has nothing to lose yet, and may be a lock.
     options["opener"] = _open_unemptied if is_empty else appending.open_scratch
@@ -572,15 +598,19 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     raw = appending.raw_of(opened)
     assert raw
     if repeater == "set-up":
-        _repeats.append(
-            _Repeat(path, raw, None if is_empty else os.dup(raw.fileno()), _error(path))
-        )
+        scratch, task = None if is_empty else os.dup(raw.fileno()), RuntimeContext().get_task_id()
+        _repeats.append(_Repeat(path, raw, scratch, _error(path), task))
         _core.settle_files_soon()
         return opened
     is_archive = "b" in mode and _is_librarys_call()
     remedy = _ARCHIVE if is_archive else _OFFSETS if appending.moves_descriptor(raw) else None
     _this_thread.stand_ins.append(_StandIn(path, raw, _error(path, remedy) if remedy else None))
     return opened
+
+
+def _will_be_judged() -> bool:
+    """Whether the end of a task or of a call is to come, and can raise for a scratch file."""
+    return os.getpid() == _workers_pid and not _core.is_between_calls()
 
 
 def _is_librarys_call() -> bool:
@@ -754,10 +784,15 @@ def end_task(has_returned: bool) -> None:
     appending.settle()
     versions.settle()
     _settle_firsts(has_returned)
-    due, _repeats[:] = _repeats[:], []
-    errors = [_refusals.pop(it) for it in {RuntimeContext().get_task_id(), None} & {*_refusals}]
+    due, ours = _repeats[:], {RuntimeContext().get_task_id(), None}
+    # Other calls of an actor, or other tasks of a shared worker, may be in the middle of theirs.
+    is_alone = not _context.is_actor and threading.current_thread() is threading.main_thread()
+    due = [it for it in due if is_alone or it.task in ours]
+    for it in due:
+        _repeats.remove(it)
+    errors = [_refusals.pop(it) for it in ours & {*_refusals}]
     errors += [it.error for it in due if not _is_harmless(it)] + _put_back_removed()
-    if _refusals:
+    if _refusals or _repeats:
         _core.settle_files_soon()
     if errors:
         raise errors[0]

@@ -10,6 +10,7 @@ import pickle
 import random
 import re
 import sys
+import threading
 from contextvars import ContextVar
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -120,6 +121,8 @@ class Moving:
 # In a worker: those of the modules that it has imported, by number, and its task's values.
 _slots: dict[int, Slot] = {}
 _values: list[object] = []
+# In a shared worker, the values of this thread's task.
+_this_thread = threading.local()
 
 
 def _arrive(_serial: int, values: bytes) -> None:
@@ -128,7 +131,20 @@ def _arrive(_serial: int, values: bytes) -> None:
         _write(slot, _values[number])
 
 
+def enter_thread() -> None:
+    _this_thread.values = _values[:]
+
+
+def set_variables() -> None:
+    """In a shared worker. Unlike a count, a context variable is each thread's own."""
+    values = getattr(_this_thread, "values", ())
+    for number, slot in list(_slots.items()) if values else ():
+        if type(slot.holder) is ContextVar:
+            _write(slot, values[number])
+
+
 def register(slots: dict[int, Slot]) -> None:
     _slots.update(slots)
     for number, slot in slots.items() if _values else ():
         _write(slot, _values[number])
+    set_variables()

@@ -17,7 +17,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import PosixPath, PurePath
-from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
+from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
@@ -538,7 +538,17 @@ def own_hash(path: Path, check: int, is_changed: bool) -> object:
 
 def wrapper(path: Path, wrapped: object) -> object:
     ours = _find(path)
-    return ours if getattr(ours, "__wrapped__", Unset) is wrapped else _missing(path)
+    return ours if _is_like(getattr(ours, "__wrapped__", Unset), wrapped) else _missing(path)
+
+
+def _is_like(ours: Any, theirs: Any) -> bool:
+    """A bound method or a `partial` travels as a copy, and each part of it by itself."""
+    if type(ours) is type(theirs) is MethodType:
+        return _is_like(ours.__func__, theirs.__func__) and ours.__self__ is theirs.__self__
+    if type(ours) is type(theirs) is functools.partial:
+        mine, clients = (fingerprint((it.args, it.keywords)) for it in (ours, theirs))
+        return _is_like(ours.func, theirs.func) and mine == clients
+    return ours is theirs
 
 
 def register(base: Any, virtual: list[type]) -> None:

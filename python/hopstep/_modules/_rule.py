@@ -80,6 +80,8 @@ class Verdict(NamedTuple):
     declared: list[Place]
     stored: list[Place]
     assigned: list[str]
+    # The worker's own that the client has yet to change, as it would by running a set-up.
+    untouched: list[Place]
 
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
@@ -131,7 +133,20 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
     places = key, at_home, along, watched, found["reloaded"]
     stored = [Place(*it) for it in found["stored"]], found["assigned"]
-    return Verdict(*places, *set_apart, errors, reasons, patched, lent, declared, *stored)
+    untouched = _untouched(own, left)
+    return Verdict(
+        *places, *set_apart, errors, reasons, patched, lent, declared, *stored, untouched
+    )
+
+
+def _untouched(own: list[Place], left: list[Place]) -> list[Place]:
+    """Without large containers, as no set-up's flag is one, and each look would take long."""
+    changed = {it.key for it in left}
+    found = [
+        it for it in own if it.key not in changed and not (it.is_cache and _core.is_changed(it))
+    ]
+    found = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in found]
+    return [it for it in found if type(it.holder) not in (dict, list, set) or len(it.holder) < 1000]
 
 
 def is_data(value: object) -> bool:

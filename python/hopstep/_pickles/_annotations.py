@@ -25,6 +25,18 @@ def of(holder: object) -> dict[str, object]:
     return dict(annotationlib.get_annotations(holder, format=annotationlib.Format.FORWARDREF))
 
 
+def annotator(attributes: dict[str, Any]) -> object:
+    """`functools.wraps` and a derived `TypedDict` read only `__annotate__`. Set it last."""
+    annotations = ARE_LAZY and attributes.get("__annotations__")
+    return functools.partial(_annotate, annotations) if annotations else None
+
+
+def _annotate(annotations: dict[str, object], format: int) -> dict[str, object]:
+    annotationlib = sys.modules["annotationlib"]
+    is_text = format == annotationlib.Format.STRING
+    return dict(annotationlib.annotations_to_string(annotations) if is_text else annotations)
+
+
 def evaluated(function: FunctionType) -> FunctionType:
     """The function, or a twin whose `__annotations__` can be read."""
     with contextlib.suppress(Exception):

@@ -289,6 +289,8 @@ def _replace(cls: type, contents: Contents, holder: Held | None) -> None:
         if name not in vars(cls) or vars(cls)[name] is not value:
             # Copies that earlier tasks were given may have yet to be collected.
             setattr(cls, name, _finalisers.guarded(value) if name == "__del__" else value)
+    if annotate := _annotations.annotator(attributes):
+        type.__setattr__(cls, "__annotate__", annotate)
     for name, of_member in of_members.items():
         vars(cls._member_map_[name]).update(of_member)  # type: ignore[attr-defined]
     for subclass in virtual_subclasses:

@@ -7,6 +7,7 @@ use pyo3::types::{PyCFunction, PyDict};
 
 use super::collect::{keep_text, modules, notice_import, notice_imports};
 use crate::files::fence;
+use crate::import_contexts;
 use crate::worker::{Worker, late_variables, variables};
 
 /// Stands in for `ModuleSpec._initializing`, which importlib clears as an import ends. Unlike a loader's wrapper,
@@ -25,10 +26,12 @@ impl Initializing {
         let is_beginning = value.is_truthy()?;
         if is_beginning {
             fence::note_import_began();
+            Worker::get().inspect(|_| import_contexts::note_import_began(py));
         }
         let noted = note(spec, is_beginning);
         // An import that cannot begin is not told to end.
         if !is_beginning || noted.is_err() {
+            Worker::get().inspect(|_| import_contexts::note_import_ended(py));
             fence::note_import_ended();
         }
         noted

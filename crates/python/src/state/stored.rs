@@ -1,17 +1,25 @@
 //! The state that comes with a function: a client's counters, or all that 0.4.0 stored with a saved job. It stays in place until a task comes with another.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
-use hopstep_protocol::BlobId;
+use hopstep_protocol::{BlobId, Ticket};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::link::Link;
 use crate::refs::ObjectRef;
+use crate::worker::{Attempt, attempts};
 use crate::{imported, pickling};
 
 static APPLIED: Mutex<Option<Arc<State>>> = Mutex::new(None);
+static OF_SHARED: LazyLock<Mutex<FxHashMap<Ticket, OfTask>>> = LazyLock::new(Mutex::default);
+static HAS_SHARED: AtomicBool = AtomicBool::new(false);
+
+type OfTask = (Weak<Attempt>, Arc<State>);
 
 /// A pickle that makes the client's changes as it is loaded.
 pub struct State {
@@ -21,8 +29,26 @@ pub struct State {
     pub captured: Vec<Py<ObjectRef>>,
 }
 
+/// In a shared worker, a task's children get its own, though a neighbour may have put another in place since.
 pub fn current() -> Option<Arc<State>> {
-    APPLIED.lock().clone()
+    if !HAS_SHARED.load(Relaxed) {
+        return APPLIED.lock().clone();
+    }
+    let ticket = attempts::of_this_thread()?.ticket;
+    OF_SHARED.lock().get(&ticket).map(|it| it.1.clone())
+}
+
+/// In a shared worker, once its task's state is in place.
+pub fn keep_for_task(py: Python<'_>) -> PyResult<()> {
+    let (Some(state), attempt) = (APPLIED.lock().clone(), attempts::required()?) else { return Ok(()) };
+    HAS_SHARED.store(true, Relaxed);
+    let mut all = OF_SHARED.lock();
+    let is_full = all.len() == all.capacity();
+    let ended: Option<Vec<_>> = is_full.then(|| all.extract_if(|_, it| it.0.strong_count() == 0).collect());
+    all.insert(attempt.ticket, (Arc::downgrade(&attempt), state));
+    drop(all);
+    drop(ended);
+    imported!(py, "hopstep._modules._counters", "enter_thread")?.call0().map(drop)
 }
 
 /// Undoes the state that is in place.

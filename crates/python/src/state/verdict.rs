@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -85,6 +86,19 @@ impl<'py> Verdict<'py> {
         let key = format!("{} {:?}", object.getattr("key")?, connections.describe(py));
         let is_refusal = object.getattr("errors")?.is_truthy()?;
         Ok(Self { object, key, left, watch, reloads, is_refusal, connections })
+    }
+}
+
+impl Scope {
+    /// For an actor's calls: the set-ups of its class that the client has run, and a watch that shows the next.
+    pub fn set_ups(&self, class: &Bound<'_, RemoteFunction>) -> PyResult<(Bytes, Watch)> {
+        if super::is_fresh() {
+            return Ok(Default::default());
+        }
+        let verdict = packing(|| Verdict::of(class, self))?.object;
+        let describe = imported!(class.py(), "hopstep._files.late_set_ups", "describe")?;
+        let pickle = Bytes::copy_from_slice(describe.call1((verdict.getattr("set_ups")?,))?.extract()?);
+        Ok((pickle, watch(&verdict.getattr("untouched")?)?))
     }
 }
 

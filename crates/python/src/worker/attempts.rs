@@ -16,9 +16,9 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
-use super::Worker;
 use super::ledger::{Entry, Ledger};
 use super::output::Unsent;
+use super::{Worker, mailbox};
 #[cfg(feature = "debugger")]
 use crate::debug::tape::{Tape, replay};
 use crate::launch::Ration;
@@ -320,6 +320,8 @@ struct Owned {
     attempt: Arc<Attempt>,
     callable: Py<PyAny>,
     unfinished: Mutex<Option<Arc<()>>>,
+    /// In an actor.
+    call: Option<Py<mailbox::Served>>,
     moves_on: bool,
     #[cfg(feature = "debugger")]
     serves: Option<hopstep_protocol::debug::StepId>,
@@ -339,7 +341,7 @@ impl Owned {
         let _working = Working(OWNER.replace(Some(owner)));
         #[cfg(feature = "debugger")]
         let _traced = crate::debug::SideThread::start(py, &self.attempt, self.serves);
-        self.callable.call(py, args, kwargs)
+        mailbox::helping(py, self.call.as_ref(), || self.callable.call(py, args, kwargs))
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
@@ -362,6 +364,7 @@ pub fn owned(
         unfinished: Mutex::new(is_tasks_work.then(|| attempt.side_work.get_or_init(Arc::default).clone())),
         attempt,
         callable,
+        call: mailbox::served(py).filter(|_| !moves_on),
         moves_on,
         #[cfg(feature = "debugger")]
         serves: hopstep_tracer::searching_step(py),

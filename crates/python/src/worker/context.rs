@@ -5,11 +5,11 @@ use std::ffi::c_int;
 use pyo3::prelude::*;
 use pyo3::{ffi, intern};
 
+use crate::import_contexts::{self, IS_IN_COPY};
 use crate::imported;
 
 // Every CPython exports these, though they are outside the stable ABI.
 unsafe extern "C" {
-    fn PyContext_CopyCurrent() -> *mut ffi::PyObject;
     fn PyContext_Enter(context: *mut ffi::PyObject) -> c_int;
     fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
 }
@@ -17,21 +17,12 @@ unsafe extern "C" {
 /// One task's copy of its thread's context.
 pub struct Context<'py> {
     copy: Bound<'py, PyAny>,
-    modules: usize,
-}
-
-fn count_modules(py: Python<'_>) -> PyResult<usize> {
-    imported!(py, "sys", "modules")?.len()
 }
 
 impl<'py> Context<'py> {
     /// Call this once the task's function and arguments are loaded, as that imports their modules.
     pub fn new(py: Python<'py>) -> PyResult<Self> {
-        let context = Self {
-            // SAFETY: it gives a new reference, or null with an error set.
-            copy: unsafe { Bound::from_owned_ptr_or_err(py, PyContext_CopyCurrent()) }?,
-            modules: count_modules(py)?,
-        };
+        let context = Self { copy: import_contexts::copy(py)? };
         // `decimal` changes its variable's value in place.
         if context.copy.len()? > 0 && imported!(py, "sys", "modules")?.contains(intern!(py, "decimal"))? {
             let (get, set) =
@@ -46,19 +37,14 @@ impl<'py> Context<'py> {
         let checked = |status| if status < 0 { Err(PyErr::fetch(self.copy.py())) } else { Ok(()) };
         // SAFETY: Python's lock is held, and the object is a context.
         checked(unsafe { PyContext_Enter(self.copy.as_ptr()) })?;
-        let outcome = work();
+        let (outer, outcome) = (IS_IN_COPY.replace(true), work());
+        IS_IN_COPY.set(outer);
         // SAFETY: as above.
         checked(unsafe { PyContext_Exit(self.copy.as_ptr()) }).and(outcome)
     }
 
-    /// A module that the task has imported is never run again, so what it may have set is kept for later tasks.
+    /// A module that the task has imported is never run again, so what it has set is kept for later tasks.
     pub fn end(self) -> PyResult<()> {
-        if count_modules(self.copy.py())? != self.modules {
-            for item in self.copy.call_method0("items")?.try_iter()? {
-                let (variable, value): (Bound<PyAny>, Bound<PyAny>) = item?.extract()?;
-                variable.call_method1("set", (value,))?;
-            }
-        }
-        Ok(())
+        import_contexts::catch_up(self.copy.py())
     }
 }

@@ -1,6 +1,9 @@
 //! The calls that an actor's instance serves. `hopstep._workers._actors` has its threads and its event loop.
 
+use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use hopstep_protocol::actors::{self, ActorReply, ActorRequest};
@@ -36,12 +39,37 @@ pub struct Letter {
 
 /// A `ContextVar`, as an event loop's calls share a thread. It is made at the first call.
 static CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+static IS_CONSTRUCTED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static HELPED: RefCell<Option<Py<Served>>> = const { RefCell::new(None) };
+}
 
 /// The call that the calling code works for, if this is an actor. It may have been answered.
 #[inline]
 pub fn with_current_call<T>(py: Python<'_>, look: impl FnOnce(&Served) -> T) -> Option<T> {
+    Some(look(served(py)?.get()))
+}
+
+#[inline]
+pub fn served(py: Python<'_>) -> Option<Py<Served>> {
     let call = CALL.get(py)?.call_method1(py, intern!(py, "get"), (py.None(),)).ok()?;
-    Some(look(call.cast_bound::<Served>(py).ok()?.get()))
+    let helped = || HELPED.try_with(|it| Some(it.borrow().as_ref()?.clone_ref(py))).ok()?;
+    let own = call.into_bound(py).cast_into().ok().map(Bound::unbind);
+    own.or_else(|| helped().filter(|it| !it.get().is_over.load(Relaxed)))
+}
+
+/// For a thread or an executor's job that a call has started. Once that is answered, it is the actor's own.
+pub fn helping<T>(py: Python<'_>, call: Option<&Py<Served>>, work: impl FnOnce() -> T) -> T {
+    let (outer, outcome) = (HELPED.replace(call.map(|it| it.clone_ref(py))), work());
+    drop(HELPED.replace(outer));
+    outcome
+}
+
+/// Whether this is an actor's code that no call's end, nor the constructor's, is going to judge.
+#[pyfunction]
+pub fn is_between_calls(py: Python<'_>) -> bool {
+    with_current_call(py, |call| call.is_over.load(Relaxed)).unwrap_or(IS_CONSTRUCTED.load(Relaxed))
 }
 
 pub fn current_call(py: Python<'_>) -> Option<Ticket> {
@@ -56,6 +84,8 @@ pub struct Served {
     pub task: TaskId,
     pub job: JobId,
     pub labels: Labels,
+    /// Its method has ended.
+    is_over: AtomicBool,
 }
 
 /// The constructor has returned, or has raised this.
@@ -63,6 +93,7 @@ pub struct Served {
 #[pyo3(signature = (_error, /))]
 pub fn end_constructor(_py: Python<'_>, _error: Option<Bound<'_, PyAny>>) -> PyResult<()> {
     end_if_forked(_py, _error.as_ref());
+    IS_CONSTRUCTED.store(true, Relaxed);
     _error.is_none().then(|| judge_effects(_py, true)).transpose()?;
     #[cfg(feature = "debugger")]
     hopstep_tracer::leave_constructor(
@@ -76,6 +107,7 @@ pub fn end_constructor(_py: Python<'_>, _error: Option<Bound<'_, PyAny>>) -> PyR
 fn judge_effects(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
+    with_current_call(py, |call| call.is_over.store(true, Relaxed));
     crate::files::end_task(py, has_returned).and(crate::state::end_task(py))
 }
 
@@ -190,6 +222,7 @@ impl Letter {
             task: call.task,
             job: *job,
             labels: call.options.labels().clone(),
+            is_over: AtomicBool::new(false),
         };
         CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (served,))?;
         let (mut args, kwargs) = task::load_arguments(instance.py(), &mut self.inputs, |_, _, _| ())?;
@@ -207,6 +240,7 @@ impl Letter {
             }
             name => instance.getattr(name)?,
         };
+        crate::state::check_connections(py)?;
         self.trace = trace_context::enter(instance.py(), &self.spec.call.options)?;
         let loaded = task::Loaded { function: method, args, kwargs };
         #[cfg(feature = "debugger")]

@@ -1,0 +1,35 @@
+"""In a shared worker, a task that begins sets the script's classes as its own launch had them.
+
+So one that has waited sets them back. See journal/3502-a-shared-task-got-a-neighbours-settings.md.
+"""
+
+from typing import NamedTuple
+
+from hopstep import _core
+from hopstep._pickles import _classes
+
+
+class _Had(NamedTuple):
+    cls: type
+    contents: _classes.Contents
+    # Each pickle that fills the class gives it another.
+    sent: dict[str, object] | None
+    holder: _classes.Held | None
+
+
+def note() -> list[_Had]:
+    """As a task begins to wait."""
+    classes = (it for reference in _classes._copies.keyrefs() if (it := reference()) is not None)
+    return [
+        _Had(cls, _classes._contents(cls), copy.sent, copy.holder() if copy.holder else None)
+        for cls in classes
+        if (copy := _classes._copies[cls]).turn == _core.turns_begun()
+    ]
+
+
+def put_back(had: list[_Had]) -> None:
+    for cls, contents, sent, holder in had:
+        copy = _classes._copies[cls]
+        if copy.sent is not sent and not (holder and copy.holder and copy.holder() is holder):
+            _classes._replace(cls, contents, holder)
+        copy.turn = _core.turns_begun()

@@ -1,0 +1,86 @@
+"""A task has its own launch's context variables and class settings, and those that imports set."""
+
+import pytest
+
+from support import run_script
+
+MONEY = """
+    import contextvars, decimal
+    CURRENCY = contextvars.ContextVar("currency", default="USD")
+    CURRENCY.set("EUR")
+    decimal.getcontext().prec = 7
+    decimal.getcontext().traps[decimal.FloatOperation] = True
+    def look():
+        context = decimal.getcontext()
+        return CURRENCY.get(), context.prec, context.traps[decimal.FloatOperation], context.rounding
+"""
+
+
+@pytest.mark.parametrize("define", ["def", "async def"])
+def test_later_tasks_get_what_an_import_set_and_nothing_of_its_tasks(write_script, define):
+    write_script(MONEY, "money.py")
+    write_script(
+        "import contextvars\nCUSTOMER = contextvars.ContextVar('c', default='all')", "m.py"
+    )
+    script = write_script(f"""
+        import decimal, os, hopstep, m
+        @hopstep.remote
+        {define} quote(customer):
+            if customer:
+                m.CUSTOMER.set(customer)
+                decimal.getcontext().rounding = decimal.ROUND_UP
+            import money
+            return os.getpid(), m.CUSTOMER.get(), *money.look()
+        hopstep.init(num_cpus=1)
+        first, second = (hopstep.get(quote.remote(it)) for it in ("acme", None))
+        print(first[0] == second[0], *first[1:], *second[1:])
+    """)
+    right = "True acme EUR 7 True ROUND_UP all EUR 7 True ROUND_HALF_EVEN\n"
+    assert run_script(script).stdout == right
+
+
+# No task goes on until all have begun.
+SHARED = """
+    import os, time, hopstep
+    @hopstep.remote(num_cpus=0)
+    def meet(folder, name):
+        open(f"{folder}/{name}", "x").close()
+        while len(os.listdir(folder)) < 6:
+            time.sleep(0.01)
+    os.mkdir(FOLDER := os.path.dirname(__file__) + "/met")
+    hopstep.init(num_cpus=1)
+"""
+
+
+def test_a_shared_task_and_its_child_have_the_variables_of_its_launch(write_script):
+    write_script(MONEY + "    CUSTOMER = contextvars.ContextVar('customer')", "money.py")
+    script = write_script(f"""{SHARED}
+    import money
+    @hopstep.remote
+    def bill():
+        return money.CUSTOMER.get()
+    @hopstep.remote(shares_process=True)
+    def quote(number):
+        hopstep.get(meet.remote(FOLDER, number))
+        return f"{{money.CUSTOMER.get()}}{{hopstep.get(bill.remote())}}{{money.CURRENCY.get()}}"
+    refs = []
+    for number, customer in enumerate("abccdd"):
+        money.CUSTOMER.set(customer)
+        refs.append(quote.remote(number))
+    print(*hopstep.get(refs))
+    """)
+    assert run_script(script).stdout == "aaEUR bbEUR ccEUR ccEUR ddEUR ddEUR\n"
+
+
+@pytest.mark.parametrize("tariff", ["given", "Tariff"])
+def test_a_shared_task_has_its_own_class_settings_after_a_wait(write_script, tariff):
+    script = write_script(f"""{SHARED}
+    class Tariff:
+        RATE = 0
+    @hopstep.remote(shares_process=True)
+    def price(number, given):
+        hopstep.get(meet.remote(FOLDER, number))
+        return {tariff}.RATE
+    print(*hopstep.get([price.remote(Tariff.RATE, Tariff()) for Tariff.RATE in range(6)]))
+    """)
+    assert run_script(script).stdout == "0 1 2 3 4 5\n"
