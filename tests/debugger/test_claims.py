@@ -82,3 +82,35 @@ def test_a_saved_job_reads_its_argument_while_its_submitter_is_suspended(
             assert hopstep.job(job).result(PATIENCE) == 42
         finally:
             submitter.kill()
+
+
+class SlowToLoad:
+    def __init__(self, gate):
+        self.gate = gate
+
+    def __setstate__(self, state):
+        state["gate"].with_suffix(".loading").touch()
+        eventually(state["gate"].exists, PATIENCE)
+
+
+@hopstep.remote
+def report(value, _):
+    return value
+
+
+@hopstep.remote
+def order_with_a_slow_reader(gate):
+    ref = price.remote()
+    hopstep.wait([ref])
+    breakpoint()
+    late = report.remote(ref, SlowToLoad(gate))
+    eventually(gate.with_suffix(".loading").exists, PATIENCE)
+    return hopstep.get([invoice.remote(ref, gate), late])
+
+
+def test_follow_passes_over_a_task_that_is_still_loading(s, gate):
+    ref = launch(s, order_with_a_slow_reader, gate)
+    landing = s.wait(PATIENCE).follow("ref", timeout=PATIENCE)
+    assert (landing.function, landing.reason) == ("invoice", "follow")
+    landing.resume()
+    assert result(ref) == [42, 42]

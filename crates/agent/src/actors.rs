@@ -7,6 +7,7 @@
 //! Equal calls of an actor are not interchangeable, so no call or instance is ever kept as an orphan or adopted.
 
 pub(crate) mod lines;
+pub(crate) mod makers;
 pub(crate) mod queues;
 pub(crate) mod release;
 pub(crate) mod resources;
@@ -45,6 +46,7 @@ pub struct Actors {
     pressed: BTreeSet<Ticket>,
     released: FxHashSet<ObjectId>,
     queues: queues::Queues,
+    makers: makers::Makers,
     /// The attempts that wait for a resource which a paused one holds.
     behind_holders: BTreeSet<Ticket>,
     /// The tracers that wait to hear whether an actor is private.
@@ -65,6 +67,11 @@ pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, 
             rt.executor.ticket_of(from, actor).into_iter().for_each(|it| sharing::share_instance(rt, it))
         }
         ActorNews::Holder(holder, held) => queues::hear(rt, (from, holder), actor, held),
+        ActorNews::Maker(maker, pace) => makers::hear(rt, (from, maker), actor, pace),
+        ActorNews::ReleaseMaker(maker) if makers::is_held(rt, maker, actor) => {
+            release::release_attempt(rt, maker)
+        }
+        ActorNews::ReleaseMaker(_) => {}
         ActorNews::AskPrivate { id, session, path } => {
             sharing::pass_question_on(rt, actor, id, session, path)
         }
@@ -201,6 +208,7 @@ pub(crate) fn on_paced(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if hopstep_runtime::view::actors::queues(rt).next().is_some() {
         queues::on_paced(rt, ticket);
     }
+    makers::on_paced(rt, ticket);
     if is_holder(rt, ticket) {
         resources::review(rt);
     }

@@ -85,7 +85,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
     let ahead = if state.instance.trail.has_come_back_to(at) { Paced::default() } else { state.instance };
-    let awaited = waits.max(state.launching.into()).max(ahead);
+    let awaited =
+        waits.max(state.launching.max(pace_if(state.awaits_old_job, Pace::Stopped)).into()).max(ahead);
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
     // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
     let twin = pace_if(is_twin && !is_sleeping, Pace::Paused);
@@ -188,6 +189,9 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     shift_child(rt, launcher, old.below, hold.below);
     parentless::hold_ancestors(rt, task);
     if old.of_result() != result {
+        if old.result.max(result.pace) == Pace::Paused {
+            actors::queues::on_task_paced(rt, task);
+        }
         if rt.owner[&task].spec.call.options.actor().is_some() {
             lines::on_paced(rt, task, result.pace);
         }
@@ -216,6 +220,15 @@ pub(crate) fn on_launcher_waits(
     };
     if pace != state.map_or(Pace::Normal, |state| state.launching) {
         change_attempt(rt, ticket, |state| state.launching = pace);
+    }
+}
+
+/// No release could follow that wait, so an actor's calls are not held by it.
+pub(crate) fn on_surveyed(rt: &mut Runtime<impl Host>, by: Ticket, is_held: bool) {
+    let is_task =
+        by != Ticket::CLIENT && rt.executor.get(&by).is_some_and(|it| it.spec.call.options.actor().is_none());
+    if is_task && attempt_state(rt, by).is_some_and(|state| state.awaits_old_job) != is_held {
+        change_attempt(rt, by, |state| state.awaits_old_job = is_held);
     }
 }
 

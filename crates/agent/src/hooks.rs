@@ -241,6 +241,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     fn uses_actor(rt: &mut Runtime<H>, by: Ticket, call: &Call) {
+        actors::makers::note_launch(rt, by, call);
         adoption::deeds::note_outside_call(rt, by, call)
     }
 
@@ -358,6 +359,10 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request) {
         holds::on_closed_request(rt, key, request)
+    }
+
+    fn surveyed(rt: &mut Runtime<H>, by: Ticket, is_held: bool) {
+        holds::on_surveyed(rt, by, is_held)
     }
 
     fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch) {

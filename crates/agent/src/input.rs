@@ -174,6 +174,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Still { ticket, is_still } => copies::note_still(rt, ticket, is_still),
         FromTracer::SawId { ticket, object, look } => renaming::note_seen_id(rt, ticket, object, look),
         FromTracer::Did(ticket, deed) => deeds::note_deed(rt, ticket, deed),
+        FromTracer::Reads { ticket, request } => claims::claim_for_loaded(rt, worker, ticket, request),
         FromTracer::MakesFuture(ticket) => race::expect_future(rt, ticket),
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
@@ -261,7 +262,10 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
         Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),
         Alarm::Turn(task) => marking::turns::look_at_turn(rt, task),
-        Alarm::Queues => actors::queues::look_again(rt),
+        Alarm::Queues => {
+            actors::queues::look_again(rt);
+            actors::makers::look_again(rt)
+        }
         Alarm::Private(id) => sharing::answer(rt, id, true),
         Alarm::Release => release::look_again(rt),
         Alarm::Leases => leases::report_silences(rt),

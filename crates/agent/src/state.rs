@@ -238,6 +238,8 @@ pub struct Past {
     pub digests: SmallVec<[u64; 16]>,
     /// The refs whose ids it or a descendant has seen. Its owner has been told of each.
     pub seen_ids: FxHashSet<(ObjectId, Look)>,
+    /// The actors with resources that it has made.
+    pub equipped_actors: Vec<TaskId>,
     pub deeds: Option<Arc<Deeds>>,
     /// Those deeds have all the files that it and its descendants have written.
     pub are_files_watched: bool,
@@ -294,6 +296,8 @@ pub struct AttemptRecord {
     pub waits: Tally,
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
+    /// It waits to retry a saved job, one of whose tasks is paused.
+    pub awaits_old_job: bool,
     /// For a call of an actor, the pace of its instance. For others, that of who holds their resource or their queue.
     pub instance: Paced,
     /// The session whose step could not land in that call, as the actor is shared.

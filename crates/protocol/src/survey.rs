@@ -171,6 +171,8 @@ pub enum Answer {
     Refused(String),
     /// A saved job's tasks have ended, but not a thread or a subprocess that they started, or a call that they made of an actor.
     Lingering,
+    /// The saved job has tasks left, and a pause holds one of them.
+    Paused,
     /// Nothing of the saved job is here.
     NoneLeft {
         /// From its owner: its top-level task had one attempt, on this node.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{ActorNews, AttemptAt, Pace, Paced};
+use hopstep_protocol::debug::{ActorNews, AttemptAt, Holder, Pace, Paced};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::view::actors::{instance_of, node_of, queues};
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -18,19 +18,19 @@ use crate::runtime::Host;
 use crate::send::set_alarm;
 
 /// A holder repeats its word, as the actor may have no place yet. It lapses, as the holder's machine may be lost.
-const REPEAT_EVERY: Duration = Duration::from_millis(100);
-const LAPSES_AFTER: Duration = Duration::from_secs(3);
+pub(super) const REPEAT_EVERY: Duration = Duration::from_millis(100);
+pub(super) const LAPSES_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Queues {
     /// The holders here that are held.
-    held: BTreeSet<(Ticket, TaskId)>,
+    held: BTreeSet<(Holder, TaskId)>,
     /// For each instance here.
     heard: BTreeMap<Ticket, Holders>,
 }
 
 /// Each one's pace, and when that lapses.
-type Holders = BTreeMap<(PeerId, Ticket), (Paced, Duration)>;
+type Holders = BTreeMap<(PeerId, Holder), (Paced, Duration)>;
 
 #[cold]
 pub(super) fn on_paced(rt: &mut Runtime<impl Host>, holder: Ticket) {
@@ -40,12 +40,37 @@ pub(super) fn on_paced(rt: &mut Runtime<impl Host>, holder: Ticket) {
         let handle = queue.result(0);
         grants.is_some_and(|it| it.contains_key(&handle)) || attempt.given_refs().any(|id| id == handle)
     };
-    Vec::from_iter(queues(rt).filter(holds)).into_iter().for_each(|queue| report(rt, holder, queue));
+    Vec::from_iter(queues(rt).filter(holds))
+        .into_iter()
+        .for_each(|queue| report(rt, Holder::Attempt(holder), queue));
 }
 
-fn report(rt: &mut Runtime<impl Host>, holder: Ticket, queue: TaskId) {
-    let session = rt.executor.get(&holder).filter(|it| !it.given_up).and_then(|it| it.debug.lane());
-    let held = session.zip(Some(pace_of(rt, holder)).filter(|it| it.pace == Pace::Paused));
+/// A task that waits for its arguments holds the queues that it has been given.
+pub(crate) fn on_task_paced(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let call = &rt.owner[&task].spec.call;
+    let in_values = call.deps.iter().filter_map(|id| rt.objects.outcome(*id)).flat_map(|it| it.refs());
+    let given = call.args.refs.iter().chain(in_values);
+    let holds =
+        |queue: &TaskId| call.options.callee() == Some(*queue) || given.clone().any(|id| id.0 == *queue);
+    Vec::from_iter(queues(rt).filter(holds))
+        .into_iter()
+        .for_each(|queue| report(rt, Holder::Task(task), queue));
+}
+
+fn session_and_pace(rt: &Runtime<impl Host>, holder: Holder) -> Option<(PeerId, Paced)> {
+    match holder {
+        Holder::Attempt(ticket) => {
+            Some((rt.executor.get(&ticket).filter(|it| !it.given_up)?.debug.lane()?, pace_of(rt, ticket)))
+        }
+        Holder::Task(task) => {
+            let state = rt.owner.get(&task).filter(|it| it.peer().is_none())?.debug.record.as_ref()?;
+            Some((state.marker.as_ref().filter(|it| !it.passive)?.route.session, state.hold.of_result()))
+        }
+    }
+}
+
+fn report(rt: &mut Runtime<impl Host>, holder: Holder, queue: TaskId) {
+    let held = session_and_pace(rt, holder).filter(|(_, it)| it.pace == Pace::Paused);
     if held.is_some() {
         rt.agent.actors.queues.held.insert((holder, queue));
         set_alarm(rt, Alarm::Queues, REPEAT_EVERY);
@@ -57,7 +82,7 @@ fn report(rt: &mut Runtime<impl Host>, holder: Ticket, queue: TaskId) {
 
 pub(super) fn hear(
     rt: &mut Runtime<impl Host>,
-    holder: (PeerId, Ticket),
+    holder: (PeerId, Holder),
     queue: TaskId,
     held: Option<(PeerId, Paced)>,
 ) {

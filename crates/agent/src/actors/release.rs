@@ -15,7 +15,7 @@ use hopstep_runtime::view::resources::{awaited_by, holders};
 use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use super::{calls_of, instance_for, lines, pace_of};
+use super::{calls_of, instance_for, lines, makers, pace_of};
 use crate::holds::{object_pace, showing};
 use crate::runtime::Host;
 use crate::send::{relay, set_alarm, tell_agent};
@@ -54,9 +54,13 @@ pub(super) fn review(rt: &mut Runtime<impl Host>, instance: Ticket) {
         && serves_others(rt, instance)
     {
         rt.agent.actors.pressed.insert(instance);
-        let awaited = resume(rt, instance);
-        release(rt, awaited);
+        release_attempt(rt, instance);
     }
+}
+
+pub(super) fn release_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let awaited = resume(rt, ticket);
+    release(rt, awaited);
 }
 
 pub(crate) fn take_release(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
@@ -111,9 +115,12 @@ fn resume(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Vec<ObjectId> {
     let wanted = awaited_by(rt, ticket);
     let is_rival = |held: &Resources| wanted.is_some_and(|it| it.keys().any(|name| held.contains_key(name)));
     // One at a time, as that may be enough.
-    let rival =
-        holders(rt).find(|(holder, held)| is_rival(held) && pace_of(rt, *holder).pace == Pace::Paused);
+    let rival = holders(rt)
+        .find(|(holder, held)| is_rival(held) && makers::pace_of_holder(rt, *holder).pace == Pace::Paused);
     let ticket = rival.map_or(ticket, |(holder, _)| holder);
+    if rival.is_some() {
+        makers::release_maker_of(rt, ticket);
+    }
     let why = "an actor waits for the task, and has calls that are not this session's, so the task runs on";
     if let Some(route) = route_of(rt, ticket).filter(|_| announce(rt, ticket, why)) {
         let pauses = attempt_state(rt, ticket).map(|state| state.pauses.clone());

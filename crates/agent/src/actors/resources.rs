@@ -8,7 +8,8 @@ use hopstep_protocol::debug::{Pace, Paced};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::resources::{awaited_by, holders, waiters};
 
-use super::{pace_of, set_pace};
+use super::makers::pace_of_holder;
+use super::set_pace;
 use crate::runtime::Host;
 
 /// The slowest holder of each resource that a paused attempt has.
@@ -39,7 +40,7 @@ pub(crate) fn on_changed(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 pub(crate) fn review(rt: &mut Runtime<impl Host>) {
     let mut paused = PausedResources::default();
     for (holder, held) in holders(rt) {
-        let pace = pace_of(rt, holder);
+        let pace = pace_of_holder(rt, holder);
         for name in held.keys().filter(|_| pace.pace == Pace::Paused) {
             let slowest = paused.0.entry(name.to_string()).or_default();
             *slowest = pace.max(*slowest);

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Reason, StepId, Token};
+use hopstep_protocol::debug::{AgentMessage, Reason, StepId, Token, may_claim_when_loaded};
 use hopstep_protocol::peer::Resolved;
-use hopstep_protocol::worker::Reply;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::worker::{Reply, RequestId};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::executor::AttemptState;
 use hopstep_runtime::view::{executor, requests, saved};
-use hopstep_runtime::{DebugObject, Recipient, Runtime};
+use hopstep_runtime::{DebugAttempt, DebugObject, Recipient, Runtime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::marking;
-use crate::runtime::{Alarm, Host};
+use crate::runtime::{Alarm, Attempt, Host};
 use crate::send::{cancel_alarm, fail_step, report_waiting, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt};
 use crate::steps::halt::{Refusal, too_late};
@@ -44,6 +44,8 @@ enum Reader {
         outcomes: Vec<Outcome>,
     },
     Arguments(Ticket),
+    /// The same, for a task whose worker has loaded it and waits for this answer.
+    Loaded(Ticket, WorkerId, RequestId),
     /// The control group, which keeps it as part of a job's result.
     Store(JobId, ObjectId),
     /// A peer that takes this one for the arbiter, as it was until the value went to the store.
@@ -77,19 +79,45 @@ pub(crate) fn claim_for_request(
 }
 
 /// For an attempt that is about to start. If this returns true, it is queued again later.
+///
+/// A marked task claims later still, from its worker. Any other must be free to move to a session's worker.
 #[cold]
 pub(crate) fn must_claim_arguments(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Attempt { debug, spec, .. } = &*rt.executor[&ticket];
+    if may_claim_when_loaded(&spec.call) && debug.lane().is_some() && !debug.is_awaited() {
+        return false;
+    }
     let arbiters = rt.executor.take_arbiters(ticket);
     if arbiters.is_empty() {
         return false;
     }
     rt.executor.prepare_again(ticket);
+    claim_arguments(rt, ticket, arbiters, Reader::Arguments(ticket));
+    true
+}
+
+pub(crate) fn claim_for_loaded(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    ticket: Ticket,
+    request: RequestId,
+) {
+    let is_its = rt.executor.is_working(ticket) && rt.executor[&ticket].worker() == Some(worker);
+    let arbiters = if is_its { rt.executor.take_arbiters(ticket) } else { Vec::new() };
+    claim_arguments(rt, ticket, arbiters, Reader::Loaded(ticket, worker, request));
+}
+
+fn claim_arguments(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    arbiters: Vec<(ObjectId, PeerId)>,
+    reader: Reader,
+) {
     if arbiters.iter().any(|(_, arbiter)| *arbiter != rt.me) && rt.executor[&ticket].debug.marker().is_some()
     {
         change_attempt(rt, ticket, |state| state.is_claiming = true);
     }
-    claim(rt, arbiters, Reader::Arguments(ticket));
-    true
+    claim(rt, arbiters, reader);
 }
 
 pub(crate) fn on_stored(rt: &mut Runtime<impl Host>, job: JobId, id: ObjectId, value: &Resolved) {
@@ -241,7 +269,7 @@ pub(crate) fn arbiters_awaited_by(
 fn attempt_of(rt: &Runtime<impl Host>, reader: &Reader) -> Option<Ticket> {
     match reader {
         Reader::Get { request, .. } => rt.requests.get(request).map(|request| request.by),
-        Reader::Arguments(ticket) => Some(*ticket),
+        Reader::Arguments(ticket) | Reader::Loaded(ticket, ..) => Some(*ticket),
         Reader::Store(..) | Reader::Peer(..) | Reader::Unknown | Reader::Adopted => None,
     }
 }
@@ -257,6 +285,11 @@ fn finish_claim(rt: &mut Runtime<impl Host>, key: u64) {
     }
     let ticket = attempt_of(rt, &reader);
     let mut landing = None;
+    let state = ticket.and_then(|ticket| attempt_state(rt, ticket));
+    let earlier_step = state.and_then(|state| state.step);
+    if let Some(ticket) = ticket.filter(|_| state.is_some_and(|state| state.is_claiming)) {
+        change_attempt(rt, ticket, |state| state.is_claiming = false);
+    }
     for token in tokens {
         let refusal = match reader {
             Reader::Store(job, id) => {
@@ -283,6 +316,11 @@ fn finish_claim(rt: &mut Runtime<impl Host>, key: u64) {
         }
         (Reader::Get { request, outcomes }, None) => requests::reply(rt, request, Reply::Got(outcomes)),
         (Reader::Arguments(ticket), _) => start_reader(rt, ticket, landing),
+        (Reader::Loaded(ticket, worker, request), _) => {
+            let landing = land_at_entry(rt, ticket, landing, earlier_step);
+            let reply = landing.map_or(Reply::Got(Vec::new()), |step| Reply::Landed(Vec::new(), step));
+            requests::answer(rt, worker, request, reply)
+        }
         (Reader::Store(_, id), _) => saved::advance_gatherings_with(rt, id),
         (Reader::Peer(..) | Reader::Unknown | Reader::Adopted, _) => {}
     }
@@ -314,10 +352,25 @@ fn prepare_reader(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, token: To
     None
 }
 
+/// Gives the step for which the worker is to stop. If another has come while it loaded, both land on that one's pause.
+fn land_at_entry(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    landing: Option<StepId>,
+    earlier: Option<StepId>,
+) -> Option<StepId> {
+    let step = landing?;
+    change_attempt(rt, ticket, |state| match earlier {
+        Some(_) => {
+            state.also_at_entry.push((step, Reason::Follow));
+            state.step = earlier;
+        }
+        None => state.entry = Some((landing, Reason::Follow)),
+    });
+    landing.filter(|_| earlier.is_none())
+}
+
 fn start_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, landing: Option<StepId>) {
-    if attempt_state(rt, ticket).is_some_and(|state| state.is_claiming) {
-        change_attempt(rt, ticket, |state| state.is_claiming = false);
-    }
     if landing.is_some() {
         change_attempt(rt, ticket, |state| state.entry = Some((landing, Reason::Follow)));
     }

@@ -371,6 +371,13 @@ pub enum AgentMessage {
     Release(ObjectId),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Holder {
+    Attempt(Ticket),
+    /// It has yet to be sent.
+    Task(TaskId),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ActorNews {
     /// To a peer that has asked where the actor is: the pace of its start.
@@ -379,8 +386,12 @@ pub enum ActorNews {
     Called(Option<PeerId>),
     /// Owner to executor: it is no longer its session's alone.
     Shared,
-    /// To a queue's node: this attempt has its handle, and is held in this session, or no longer is.
-    Holder(Ticket, Option<(PeerId, Paced)>),
+    /// To a queue's node: this has its handle, and is held in this session, or no longer is.
+    Holder(Holder, Option<(PeerId, Paced)>),
+    /// The same, to the node of an actor that has resources, of the attempt that made it.
+    Maker(Ticket, Option<Paced>),
+    /// To that attempt's node: a `Release`, for the sake of those resources.
+    ReleaseMaker(Ticket),
     /// Towards its owner: whether only this session uses it. `path` is the way back.
     AskPrivate {
         id: u64,

@@ -20,7 +20,19 @@ pub enum OfferDebug {
     Test(Vec<(PeerId, Catch)>),
 }
 
+/// Whether a marked task with no stop at its entry sends `Reads`, and so need not claim its arguments in its queue.
+pub fn may_claim_when_loaded(call: &crate::Call) -> bool {
+    !call.deps.is_empty()
+        && call.options.actor().is_none()
+        && call.options.confined_run().is_none()
+        && call.options.tenant.taping != crate::tapes::Taping::Replay
+}
+
 impl OfferDebug {
+    pub fn claims_when_loaded(&self, call: &crate::Call) -> bool {
+        matches!(self, Self::Marked { stop: None, .. }) && may_claim_when_loaded(call)
+    }
+
     /// Whether the worker tells of the files that the attempt changes: it may stop midway, or may adopt one that has.
     pub fn watches_files(&self, spec: &crate::Spec, attempt: u32) -> bool {
         let stops_later = |it: &Catch| it.moment != super::Moment::Start && it.keeps.is_none();
@@ -171,6 +183,11 @@ pub enum FromTracer {
         ticket: Ticket,
         object: ObjectId,
         look: Look,
+    },
+    /// Its code is about to get its arguments. The reply is an empty `Got`, or `Landed` if it is to stop before that code.
+    Reads {
+        ticket: Ticket,
+        request: crate::worker::RequestId,
     },
     /// From an attempt whose offer `watches_files`.
     Did(Ticket, super::Deed),

@@ -2,6 +2,8 @@
 //!
 //! Each reads the process's word of flags, or a field of the task's own, and does the rest out of line.
 
+mod claims;
+
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{OfferDebug, SessionRoute, StepId};
@@ -110,10 +112,14 @@ pub fn before_loading(py: Python<'_>, offer: &Offer, attempt: &Arc<Attempt>) {
     }
 }
 
-/// What to send in place of running the task, if a catch takes it.
+/// What to send in place of running the task, if a catch takes it. A marked task claims its arguments instead.
 #[inline]
 pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
-    offer.debug.as_ref().and_then(|_| out_of_line(|| super::test_catches(offer, loaded)))
+    offer.debug.as_ref()?;
+    out_of_line(|| {
+        claims::claim_arguments(offer, loaded);
+        super::test_catches(offer, loaded)
+    })
 }
 
 /// An attach can halt the attempt from here on.
@@ -131,7 +137,10 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
 /// Just before the task's function is called.
 #[inline]
 pub fn enter(offer: &Offer, loaded: &Loaded<'_>) -> PyResult<()> {
-    if offer.debug.is_some() { out_of_line(|| super::enter(offer, loaded)) } else { Ok(()) }
+    if offer.debug.is_none() {
+        return Ok(());
+    }
+    out_of_line(|| super::enter(claims::with_landing(offer).as_ref().unwrap_or(offer), loaded))
 }
 
 /// After the task's function. An error replaces what that gave.

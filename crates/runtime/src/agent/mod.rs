@@ -176,6 +176,8 @@ hooks! {
         where H::Agent::is_touched(&request.debug);
 
     // Saved jobs.
+    /// With `is_held`, the attempt goes on asking until a paused task of a job that it is to retry has ended.
+    fn surveyed(rt: &mut Runtime<H>, by: Ticket, is_held: bool) where is_held || rt.agent.may_have_touched(by);
     fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch);
     fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes>;
     fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool;

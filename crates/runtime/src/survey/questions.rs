@@ -12,8 +12,9 @@ use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{accounts, cancel, stacks, unheard, usage};
+use crate::agent::{DebugAttempt, DebugTask};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, actors, requests, saved, workers};
+use crate::{Host, Runtime, actors, agent, requests, saved, workers};
 
 /// No credential has a longer name.
 const MAX_USER_BYTES: usize = 64;
@@ -28,6 +29,7 @@ pub struct Surveys {
 }
 
 struct Open {
+    by: Ticket,
     worker: WorkerId,
     request: RequestId,
     silent: BTreeSet<PeerId>,
@@ -80,7 +82,7 @@ pub fn begin_survey(
     };
     let within = if silent.is_empty() { Default::default() } else { survey.within };
     rt.timers.set(Alarm::Survey(id), rt.now.saturating_add(within));
-    rt.surveys.open.insert(id, Open { worker, request, silent, sequel, answers: Vec::new() });
+    rt.surveys.open.insert(id, Open { by, worker, request, silent, sequel, answers: Vec::new() });
 }
 
 /// Nobody waits for the answers.
@@ -205,6 +207,11 @@ fn answer_question(
             match specs.filter(|spec| spec.job == job).count() {
                 0 if workers::has_leftovers_of(rt, job) || actors::has_calls_of(rt, job) => Answer::Lingering,
                 0 => accounts::account_for(rt, job),
+                _ if rt.executor.values().any(|it| it.spec.job == job && it.debug.has_pause())
+                    || rt.owner.values().any(|it| it.spec.job == job && it.debug.is_held()) =>
+                {
+                    Answer::Paused
+                }
                 count => Answer::Count(count as u64),
             }
         }
@@ -241,11 +248,14 @@ pub fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
 }
 
 pub fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
-    let Some(Open { worker, request, silent, sequel, answers }) = rt.surveys.open.remove(&id) else { return };
+    let Some(Open { by, worker, request, silent, sequel, answers }) = rt.surveys.open.remove(&id) else {
+        return;
+    };
     if let Some(sequel) = sequel {
         send_to_nodes(rt, sequel);
     }
     rt.timers.cancel(Alarm::Survey(id));
+    agent::surveyed(rt, by, answers.iter().any(|(_, it)| matches!(it, Some(Answer::Paused))));
     let all = answers.into_iter().chain(silent.into_iter().map(|peer| (peer, None)));
     let responses = all.map(|(peer, answer)| Response { peer, name: rt.peers.name_of(peer).into(), answer });
     requests::answer(rt, worker, request, Reply::Responses(responses.collect()));

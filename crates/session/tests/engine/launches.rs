@@ -68,6 +68,27 @@ fn cleared(bench: &mut Bench) -> Vec<(TaskId, Option<AttemptAt>)> {
 }
 
 #[test]
+fn a_wide_retry_looks_closely_only_at_the_stops_that_it_may_repeat() {
+    let (mut bench, parent, (stops, launches)) = (Bench::new(), who(1, N1), (50u32, 500u32));
+    let child = |turn: u32| {
+        let mut child = Who { fingerprint: at_turn(turn), ..who(2, N2) };
+        (child.at.ticket, child.task.serial) = (Ticket((1000 * turn).into()), (1000 * turn).into());
+        [parent.clone(), child]
+    };
+    tell(&mut bench, &parent, LaunchNotice::Launched(parent.at.ticket, (1..=launches.into()).collect()));
+    (1..=stops).for_each(|turn| _ = bench.stop_at(&child(turn)));
+    bench.tell(N2, failed(&parent, Fate::Ended));
+    (1..=stops).for_each(|turn| send_key(&mut bench, &child(turn)[1], key(&[turn])));
+    (stops + 1..=launches)
+        .chain(1..=stops)
+        .for_each(|turn| _ = ask(&mut bench, &child(turn), at_turn(turn), key(&[turn])));
+    let answers = cleared(&mut bench);
+    let adopted = answers.iter().filter_map(|(_, at)| *at);
+    assert!(adopted.eq((1..=stops).map(|turn| child(turn)[1].at)) && answers.len() == launches as usize);
+    assert!(bench.engine.launches_compared() < u64::from(2 * launches));
+}
+
+#[test]
 fn of_two_equal_calls_one_adopts_and_the_other_runs_once_that_is_certain() {
     let (mut bench, chain) = orphaned(&[1], at_turn(1));
     let [first, second] = [1, 2].map(|turn| ask(&mut bench, &chain, at_turn(turn), key(&[1])));

@@ -7,8 +7,8 @@ mod tracer;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Breakpoints, FromTracer, Motion, OfferDebug, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, OfferCell, Reply, ToWorker};
+use hopstep_protocol::debug::{Breakpoints, FromTracer, Motion, OfferDebug, Reason, StepId, ToTracer};
+use hopstep_protocol::worker::{Ending, FromWorker, Offer, OfferCell, Reply, ToWorker};
 use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Outcome, PeerId, Ticket, WorkerId};
 
 use self::thread::{State, Thread, Turn};
@@ -24,8 +24,16 @@ pub struct Worker {
     is_shared: bool,
     inbox: VecDeque<(Duration, ToWorker)>,
     offers: VecDeque<Offer>,
+    loaded: Option<Loaded>,
     threads: Vec<Thread>,
     process: Process,
+}
+
+/// A task that waits for the answer to its claim. Orders about it are carried out once it has begun.
+struct Loaded {
+    offer: Offer,
+    request: u64,
+    early: Vec<ToTracer>,
 }
 
 /// What a process's threads share.
@@ -65,7 +73,7 @@ impl Worker {
     pub fn new(peer: PeerId, id: WorkerId) -> Self {
         let (cells, inbox, offers, threads, output, sessions) = Default::default();
         let process = Process { peer, id, mint: Mint::new(peer, id), serial: 0, output, sessions };
-        Self { cells, is_dead: false, is_shared: false, inbox, offers, threads, process }
+        Self { cells, is_dead: false, is_shared: false, inbox, offers, loaded: None, threads, process }
     }
 
     pub fn client(peer: PeerId, index: usize, cx: &mut Context) -> Self {
@@ -79,7 +87,8 @@ impl Worker {
     }
 
     pub fn running(&self) -> Option<Ticket> {
-        self.threads.iter().find(|thread| thread.has_slot).map(|thread| thread.ticket)
+        let running = self.threads.iter().find(|thread| thread.has_slot).map(|thread| thread.ticket);
+        running.or(self.loaded.as_ref().map(|it| it.offer.ticket))
     }
 
     pub fn has_paused_racer(&self, plan: &Plan) -> bool {
@@ -186,7 +195,41 @@ impl Worker {
         thread.map(|thread| act(&mut Turn { thread, process: &mut self.process, cx })).is_some()
     }
 
+    /// Gives the message back unless it is for a task that waits for its claim.
+    fn take_if_for_loaded(&mut self, message: ToWorker, cx: &mut Context) -> Option<ToWorker> {
+        let Some(mut loaded) = self.loaded.take() else { return Some(message) };
+        let own = loaded.offer.ticket;
+        let rest = match message {
+            ToWorker::Reply { request, reply, .. } if request == loaded.request => {
+                let landing = if let Reply::Landed(_, step) = reply { Some(step) } else { None };
+                self.begin(loaded.offer, landing, loaded.early, cx);
+                return None;
+            }
+            ToWorker::Interrupt(ticket) if ticket == own => {
+                let (ending, spent) = (Ending::Interrupted, Default::default());
+                self.process.output.extend([
+                    FromWorker::Interrupted(ticket),
+                    FromWorker::Finished { ticket, ending, spent },
+                ]);
+                self.process.release(grants_in(&loaded.offer));
+                return None;
+            }
+            ToWorker::Debug(order)
+                if matches!(*order, ToTracer::Pause { ticket, .. } | ToTracer::Trace { ticket, .. }
+                    | ToTracer::Untrace(ticket) | ToTracer::Still { ticket, .. } if ticket == own)
+                    || matches!(*order, ToTracer::Disarm(_)) && self.threads.is_empty() =>
+            {
+                loaded.early.push(*order);
+                None
+            }
+            other => Some(other),
+        };
+        self.loaded = Some(loaded);
+        rest
+    }
+
     fn take(&mut self, message: ToWorker, cx: &mut Context) {
+        let Some(message) = self.take_if_for_loaded(message, cx) else { return };
         match message {
             ToWorker::Run(offer) => self.offers.push_back(offer),
             ToWorker::Reply { request, reply, aside, .. } => self.take_reply(request, reply, aside, cx),
@@ -235,17 +278,32 @@ impl Worker {
         }
         let (ticket, call) = (offer.ticket, &offer.spec.call);
         let script = Value::of(&call.args).number;
-        let (session, entry) = match offer.debug.as_deref() {
+        match offer.debug.as_deref() {
             Some(OfferDebug::Test(catches))
                 if cx.plan.scripts[script].audience != Audience::Nobody && !catches.is_empty() =>
             {
                 let (session, catch) = &catches[0];
                 cx.oracle.note_matched(script);
                 self.process.report(FromTracer::Matched { ticket, session: *session, catch: catch.id });
-                return self.process.release(grants_in(&offer));
+                self.process.release(grants_in(&offer));
             }
-            Some(OfferDebug::Marked { session, stop }) => (Some(*session), stop.clone()),
-            Some(OfferDebug::Test(_)) | None => (None, None),
+            Some(orders) if orders.claims_when_loaded(call) => {
+                let request = self.process.next_serial().into();
+                self.process.report(FromTracer::Reads { ticket, request });
+                self.loaded = Some(Loaded { offer, request, early: Vec::new() });
+            }
+            _ => self.begin(offer, None, Vec::new(), cx),
+        }
+    }
+
+    fn begin(&mut self, offer: Offer, landing: Option<StepId>, early: Vec<ToTracer>, cx: &mut Context) {
+        let (ticket, call) = (offer.ticket, &offer.spec.call);
+        let script = Value::of(&call.args).number;
+        let (session, entry) = match offer.debug.as_deref() {
+            Some(OfferDebug::Marked { session, stop }) => {
+                (Some(*session), landing.map(|step| (Some(step), Reason::Follow)).or(stop.clone()))
+            }
+            _ => (None, None),
         };
         if session.is_some() || call.options.timeout.is_some() {
             self.process.output.push(FromWorker::Started(ticket));
@@ -259,5 +317,6 @@ impl Worker {
         turn.enter(session, entry);
         turn.read_arguments(&offer);
         self.threads.push(thread);
+        early.into_iter().for_each(|order| self.obey(order, cx));
     }
 }

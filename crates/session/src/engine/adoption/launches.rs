@@ -76,6 +76,11 @@ enum Decision {
 }
 
 impl Engine {
+    /// For tests of cost: how many pairs of a launch and a stop have been looked at closely.
+    pub fn launches_compared(&self) -> u64 {
+        self.retries.siblings.comparisons.get()
+    }
+
     pub(crate) fn on_launch_notice(&mut self, from: PeerId, notice: LaunchNotice) {
         let at = |ticket| AttemptAt { peer: from, ticket };
         self.retries.note_change();
@@ -229,7 +234,9 @@ impl Engine {
             let is_it = |old: &Who| old.at == at && (old.depth, &old.function) == (new.depth, &new.function);
             orphan.stop.job == launch.question.job && fates.ancestry(orphan.stop.chain()).any(is_it)
         };
-        let all = self.retries.orphans.all.iter().filter(|(at, orphan)| is_same_function(**at, orphan));
+        let strangers = self.retries.siblings.strangers_to(&launch.question);
+        let all = self.retries.orphans.all.iter();
+        let all = all.filter(|(at, orphan)| !strangers.has(&orphan.stop) && is_same_function(**at, orphan));
         all.map(|(at, orphan)| Candidate { at: *at, orphan, chain: orphan.chain(*at, fates) })
             .filter(|it| {
                 fates.is_retry_of(&it.chain, chain) && !self.retries.siblings.are_apart(&it.chain, chain)
@@ -451,7 +458,12 @@ impl Engine {
         let twins: Vec<_> = self.candidates(launch, &chain).iter().map(|it| it.at).collect();
         self.retries.rivals.note_launch(job, &launch.question.chain);
         let (mut outwaited, mut was_held) = (Vec::new(), false);
-        for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
+        let strangers = self.retries.siblings.strangers_to(&launch.question);
+        let is_concerned = |it: &Orphan| {
+            it.stop.job == job
+                && (it.promised.is_some() || it.awaited_by.contains(&launch.task) || !strangers.has(&it.stop))
+        };
+        for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| is_concerned(it)) {
             // The adopter's ancestors enter the table only with the adoption.
             if let Some(Promise { chain: adopter, superseded, .. }) = &mut orphan.promised {
                 let twin = self.retries.siblings.counterpart(&fates.chain(&*adopter), &chain, fates);

@@ -14,7 +14,9 @@ use crate::engine::adoption::rivals::is_unconfirmed;
 impl Engine {
     /// Gives the stop, and when the wait ends if that has resumed.
     pub(crate) fn paused_relative(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
-        let mut stops = self.stops_in_play();
+        let strangers = self.retries.siblings.strangers_to(question);
+        let mut stops =
+            self.stops_in_play().filter(|(stop, _)| stop.job != question.job || !strangers.has(stop));
         let (stop, until) = stops.find(|(stop, _)| {
             let mut ancestors = question.chain.iter().chain(question.submitters.iter().flatten());
             if ancestors.any(|who| who.at == stop.at()) {

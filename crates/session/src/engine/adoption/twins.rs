@@ -3,15 +3,54 @@
 //! It may, unless it repeats another call that the lost parent had made.
 //! A wrong yes delays a launch until a resume, and a wrong no starts a second copy.
 
-use hopstep_protocol::debug::{AttemptAt, Who};
+use std::cell::Cell;
 
+use hopstep_protocol::debug::{AttemptAt, Question, Who};
+
+use crate::Stop;
 use crate::engine::adoption::fates::Fates;
 use crate::engine::recent::Recent;
 use crate::limits::MAX_SIBLING_DIGESTS;
 
 /// What is known of the calls that the parents of stops have made.
 #[derive(Default)]
-pub(crate) struct Siblings(Recent<(AttemptAt, u64), MAX_SIBLING_DIGESTS>);
+pub(crate) struct Siblings {
+    digests: Recent<(AttemptAt, u64), MAX_SIBLING_DIGESTS>,
+    /// How many pairs of calls have been compared by all their digests.
+    pub comparisons: Cell<u64>,
+}
+
+/// Tells in a few instructions that a launch repeats a call which was made beside a stop or one of its ancestors.
+///
+/// A retry of a wide parent asks this for each of its launches and each stop, and nearly always that is all there is to know.
+pub(crate) struct Strangers<'a> {
+    siblings: &'a Siblings,
+    new: Option<&'a Who>,
+    /// The last parent that was asked about, and whether it made the call.
+    last: Cell<Option<(AttemptAt, bool)>>,
+}
+
+impl Strangers<'_> {
+    pub fn has(&self, stop: &Stop) -> bool {
+        let Some(new) = self.new.filter(|new| new.fingerprint.digest != 0) else { return false };
+        let mut chain = stop.raw.lineage.iter().map(|hop| &hop.who).chain([&stop.raw.who]).rev();
+        let (Some(old), Some(parent)) = (chain.find(|old| old.depth <= new.depth), chain.next()) else {
+            return false;
+        };
+        let digest = new.fingerprint.digest;
+        (old.depth, parent.depth + 1) == (new.depth, new.depth)
+            && old.task != new.task
+            && ![0, digest].contains(&old.fingerprint.digest)
+            && self.last.get().filter(|(at, _)| *at == parent.at).map_or_else(
+                || {
+                    let is_known = self.siblings.digests.all().contains(&(parent.at, digest));
+                    self.last.set(Some((parent.at, is_known)));
+                    is_known
+                },
+                |(_, is_known)| is_known,
+            )
+    }
+}
 
 /// The two chains' attempts at each depth that both know.
 fn pairs<'a>(old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = (&'a Who, &'a Who)> {
@@ -26,15 +65,20 @@ fn knows_each_depth(old: &[&Who], new: &[&Who]) -> bool {
 }
 
 impl Siblings {
+    pub fn strangers_to<'a>(&'a self, question: &'a Question) -> Strangers<'a> {
+        Strangers { siblings: self, new: question.chain.last(), last: Cell::default() }
+    }
+
     pub fn note(&mut self, parent: AttemptAt, digests: Vec<u64>) {
-        digests.into_iter().for_each(|digest| self.0.insert((parent, digest)));
+        digests.into_iter().for_each(|digest| self.digests.insert((parent, digest)));
     }
 
     /// Whether `new` is not the call that `old` is, but repeats another that its `parent` made.
     pub fn repeats_sibling(&self, parent: Option<&Who>, old: &Who, new: &Who) -> bool {
+        self.comparisons.update(|count| count + 1);
         let is_known = |digest: u64| {
             old.fingerprint.earlier.contains(&digest)
-                || parent.is_some_and(|it| self.0.all().contains(&(it.at, digest)))
+                || parent.is_some_and(|it| self.digests.all().contains(&(it.at, digest)))
         };
         let digests_of =
             |Who { fingerprint: it, .. }: &Who| [it.digest, it.exact, it.samples[0], it.samples[1]];

@@ -1,0 +1,127 @@
+"""Timeouts stand still in waits that lead to a pause through a queue, a resource or a retry."""
+
+import time
+
+import pytest
+from debugging import result
+
+import hopstep
+from hopstep.debug import Session
+from hopstep.util.queue import Queue
+from support import PATIENCE, eventually, launch, run_hopstep, stop_in
+
+TIMEOUT = 2
+
+
+def outlast_the_timeout(sign):
+    eventually(sign.exists, PATIENCE)
+    time.sleep(TIMEOUT + 0.5)
+
+
+@hopstep.remote
+def price():
+    return 42
+
+
+@hopstep.remote
+def produce(queue, value):
+    queue.put(value)
+
+
+@hopstep.remote
+def pipeline(sign):
+    queue = Queue()
+    queue.size()
+    produce.remote(queue, price.remote())
+    sign.touch()
+    return queue.get(timeout=TIMEOUT)
+
+
+def test_a_queues_producer_waits_for_a_paused_argument(s, log):
+    ref, stop = stop_in(s, "price", pipeline, log)
+    outlast_the_timeout(log)
+    stop.resume()
+    assert result(ref) == 42
+
+
+@hopstep.remote(max_retries=0)
+def quote(paused, mended):
+    ref = price.remote()
+    if not mended.exists():
+        eventually(paused.exists, PATIENCE)
+        raise ConnectionError
+    return hopstep.get(ref)
+
+
+@hopstep.remote(timeout=TIMEOUT, max_retries=0)
+def retry(paused, mended):
+    mended.touch()
+    return hopstep.submit(quote, paused, mended, key=str(mended), if_failed="retry").result()
+
+
+def test_a_jobs_retry_waits_for_the_old_jobs_paused_task(s, log, gate):
+    s.catch("price")
+    job = hopstep.submit(quote, gate, log, key=str(log))
+    stop = s.wait(PATIENCE)
+    gate.touch()
+    with pytest.raises(ConnectionError):
+        job.result(PATIENCE)
+    ref = retry.remote(gate, log)
+    outlast_the_timeout(log)
+    stop.resume()
+    assert result(ref) == 42
+
+
+@hopstep.remote(resources={"crane": 1})
+class Crane:
+    def lift(self):
+        return 1
+
+
+def report():
+    pass
+
+
+@hopstep.remote(resources={"crane": 1})
+def lift():
+    report()
+    return 1
+
+
+@hopstep.remote
+def lift_by_actor():
+    crane = Crane.remote()
+    lifted = hopstep.get(crane.lift.remote())
+    report()
+    return lifted
+
+
+@hopstep.remote
+def lift_in_time(sign):
+    ref = lift.remote()
+    sign.touch()
+    return hopstep.get(ref, timeout=TIMEOUT)
+
+
+@pytest.fixture
+def with_cranes(make_cluster):
+    cluster = make_cluster(1, connect=False)
+
+    def add(count):
+        options = "--dir", cluster.dir, "--resources", '{"crane": 1}'
+        run_hopstep("up", "--nodes", 1 + count, *options)
+        hopstep.init(cluster.file)
+
+    yield add
+    hopstep.shutdown()
+    run_hopstep("down", "--dir", cluster.dir)
+
+
+def test_a_paused_task_holds_a_resource_through_its_actor(with_cranes, log):
+    with_cranes(1)
+    with Session() as s:
+        first, stop = stop_in(s, "report", lift_by_actor)
+        second = launch(s, lift_in_time, log)
+        outlast_the_timeout(log)
+        stop.resume()
+        assert result([first, second]) == [1, 1]
