@@ -5,7 +5,6 @@ import test_task_state_servers as servers
 from test_task_state_effects import TRIED
 
 import hopstep
-from known_issues.open_bugs import expect, known
 
 postgres, run = servers.postgres, servers.run
 
@@ -78,13 +77,12 @@ def test_an_import_is_refused_only_if_it_would_change_rows(run, postgres, call, 
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} [(7,)]\n"
 
 
-@known("a SELECT passes, whatever its functions do")
 def test_an_imports_call_of_a_servers_function_leaves_the_rows(run, postgres):
     define = "create or replace function reset() returns void as $$delete from t$$ language sql"
     module = servers.POSTGRES.format(postgres, f"cursor().execute({define!r})")
     module += "begin(), cursor().callproc('reset')"
     script = "m.cursor().execute('insert into t values (7)'), tried(m.rows), print(m.rows())"
-    expect(run(TRIED + script, "", {"m": module}), "[(7,)]\n")
+    assert run(TRIED + script, "", {"m": module}) == "[(7,)]\n"
 
 
 @pytest.mark.parametrize("task", ["m.add", "lambda: call(m.add)"])
@@ -207,7 +205,7 @@ def test_a_row_that_a_second_import_rolls_back_stays_out(run, postgres):
 m.execute('insert into u values (9) on conflict do nothing'), m.db.rollback()
 RATE = 4"""
     script = f"""{NEW_TABLE}import second
-m.db.set_session(autocommit=True)
+m.db.set_session(autocommit=True), hopstep.per_worker('second')
 call(lambda: (m.execute('select 1').rowcount, second.RATE))
 print(m.execute('table u').fetchall())"""
     assert run(APART + script, "", {"m": ADDS.format(postgres), "second": second}) == "[]\n"

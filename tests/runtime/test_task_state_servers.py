@@ -11,7 +11,6 @@ import pytest
 from state_scripts import runner
 from test_task_state_effects import TRIED
 
-from known_issues.open_bugs import expect, known
 from support import eventually
 
 run = pytest.fixture(runner)
@@ -236,7 +235,6 @@ print(tried(f), *m.rows())"""
     assert run(script, "", modules) == "ran (7,) (8,)\n"
 
 
-@known("a careful insert and CREATE OR REPLACE pass, as nothing can try them on a server")
 @pytest.mark.parametrize(
     ("statement", "change"),
     [
@@ -253,6 +251,5 @@ def test_an_imports_careful_statement_undoes_no_change_on_a_server(
         f"def look(): return (it := cursor()).execute('table {'tw'['view' in change]}') or [*it]"
     )
     script = f"m.cursor().execute({change!r})\nbefore = m.look()\n"
-    expect(
-        run(f"{TRIED}{script}tried(m.look), print(m.look() == before)", "", {"m": module}), "True\n"
-    )
+    script += "tried(m.look), print(m.look() == before)"
+    assert run(TRIED + script, "", {"m": module}) == "True\n"

@@ -195,8 +195,11 @@ pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     SETTLED.store(asked, Relaxed);
     updating::end_task();
     let judge = || {
-        let handlers = hopstep_discreet::import(py, "hopstep._files.handlers")?;
-        let left = ignore_failure(py, handlers.call_method1("end_task", (has_returned,)).map(drop));
+        let ask = |module| {
+            let module = hopstep_discreet::import(py, module)?;
+            ignore_failure(py, module.call_method1("end_task", (has_returned,)).map(drop))
+        };
+        let left = ask("hopstep._files.handlers").and(ask("hopstep._files.counts"));
         let spared = of_worker!(py, "end_task")?.call1((has_returned,));
         spared.and(ignore_failure(py, stray_writes::judge(py))).and(left)
     };

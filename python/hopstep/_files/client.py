@@ -130,7 +130,7 @@ def describe() -> bytes:
         checks_seeds=True,
         script=(script, stamp) if stamp else None,
         unfenced=(*sorted(_unfenced),),
-        withholds_handlers=True,
+        is_strict=True,
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

@@ -82,7 +82,7 @@ class _Handler:
         written, names = worker._written, self._modules + self._names
         is_repeated = not self._imports or not self._imports.isdisjoint(written.unlisted)
         is_live = not self.finaliser or self.finaliser.atexit
-        is_held = written.withholds_handlers and all(map(worker.is_held, names))
+        is_held = written.is_strict and all(map(worker.is_held, names))
         return is_repeated and is_live and is_held and not self._reach.has_thread
 
     def is_watched(self) -> bool:

@@ -63,7 +63,7 @@ def _plain(quoted: re.Match[str]) -> str:
     return f"{name}_" if _KEYWORD.fullmatch(name) else name
 
 
-def _split(text: str) -> list[str]:
+def split(text: str) -> list[str]:
     text = " ".join(_OPAQUE.sub(_plain, text).lower().split())
     return [it.strip() for it in _ROUTINE.sub(r"\1", text).split(";") if it.strip()]
 
@@ -77,7 +77,7 @@ def _temporary_of(connection: object) -> set[str]:
 def doubtful(text: str, connection: object = None, may_drop_views: object = False) -> Iterator[str]:
     """The statements that are not known to be, in lower case and without their strings."""
     temporary = _temporary_of(connection)
-    for statement in _split(text):
+    for statement in split(text):
         if new := _NEW_TEMPORARY.match(statement):
             temporary.add(new[1])
         elif new := _NEW.match(statement):
@@ -93,18 +93,18 @@ def doubtful(text: str, connection: object = None, may_drop_views: object = Fals
 
 
 def is_careful(text: str) -> bool:
-    return any(re.match(_SEED, it) for it in _split(text))
+    return any(re.match(_SEED, it) for it in split(text))
 
 
 def seeds(text: str, connection: object) -> list[str]:
     """Those that are harmless only while the database is as they first left it."""
-    found = [it for it in _split(text) if re.match(_SEED, it)]
+    found = [it for it in split(text) if re.match(_SEED, it)]
     return [it for it in found if table_of(it) not in _own | _temporary_of(connection)]
 
 
 def note_failure(text: str) -> None:
     """A table that could not be made is another's."""
-    _own.difference_update(new[1] for it in _split(text) if (new := _NEW.match(it)))
+    _own.difference_update(new[1] for it in split(text) if (new := _NEW.match(it)))
 
 
 def only_adds(statement: str) -> bool:
@@ -116,7 +116,7 @@ def empties(statement: str) -> bool:
 
 
 def table_of(text: str) -> str:
-    return next((found[1] for it in _split(text) if (found := _TARGET.search(it))), "")
+    return next((found[1] for it in split(text) if (found := _TARGET.search(it))), "")
 
 
 def summary(statement: str) -> str:

@@ -16,7 +16,16 @@ from types import FrameType
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import import_threads, keys, leaving, statements, versions, worker, writers
+from hopstep._files import (
+    import_threads,
+    keys,
+    leaving,
+    postgres,
+    statements,
+    versions,
+    worker,
+    writers,
+)
 from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
@@ -26,7 +35,11 @@ _DRIVERS = {
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
     "psycopg": ("psycopg", "Cursor", "execute executemany copy stream"),
     "psycopg.cursor_async": ("psycopg", "AsyncCursor", "execute executemany copy stream"),
-    "psycopg2": ("psycopg2.extensions", "cursor", "execute executemany copy_expert copy_from"),
+    "psycopg2": (
+        "psycopg2.extensions",
+        "cursor",
+        "execute executemany callproc copy_expert copy_from",
+    ),
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
     "redis": ("redis.client", "Redis", "flushall flushdb"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
@@ -172,11 +185,7 @@ def _judge(
         return None
     again = f"a worker would run {statements.summary(due[0])} again"
     if frame:
-        error = StateError(
-            f"the client has imported {frame.f_globals['__name__']}, and {again}, at "
-            f"{frame.f_code.co_filename}:{frame.f_lineno}. Move that to a function which only the "
-            "client calls, or to a worker_process_setup_hook if each worker is meant to run it"
-        )
+        error = _imports_error(frame, again)
         if served:
             served.refusal = served.refusal or error
         else:
@@ -191,6 +200,34 @@ def _judge(
     )
     worker.refuse(error)
     return error
+
+
+def _imports_error(frame: FrameType, again: str) -> StateError:
+    return StateError(
+        f"the client has imported {frame.f_globals['__name__']}, and {again}, at "
+        f"{frame.f_code.co_filename}:{frame.f_lineno}. Move that to a function which only the "
+        "client calls, or to a worker_process_setup_hook if each worker is meant to run it"
+    )
+
+
+def _tried(cursor: Any, text: str, given: object, call: Callable[[], Any]) -> Any:
+    """For a call of psycopg's that has passed. `given` are its arguments."""
+    frame = worker._written.is_strict and _is_held() and worker.repeated_import()
+    trial = frame and postgres.trial(cursor, text, lambda: _is_constant(f"{text} {given}"))
+    if not (frame and trial):
+        return call()
+    try:
+        return trial.run(call, _plain_cursor(cursor))
+    except postgres.Changes:
+        summary = statements.summary(statements.split(text)[0])
+    error = _imports_error(frame, f"a worker's {summary} would change what the server has now")
+    worker.refuse_import(error)
+    raise error
+
+
+def _plain_cursor(cursor: object) -> Any:
+    names = ("psycopg.Cursor", "psycopg2.extensions.cursor")
+    return next(it for it in type(cursor).__mro__ if f"{it.__module__}.{it.__name__}" in names)
 
 
 def _is_constant(text: str) -> bool:
@@ -221,6 +258,8 @@ def _statement_of(
 ) -> str | None:
     if method == "copy_from":
         return f'copy "{args[1] if args[1:] else keywords.get("table")}" from stdin'
+    if method == "callproc":
+        return f"select {args[0] if args else ''}()"
     named = keywords.get("query", keywords.get("sql", keywords.get("statement")))
     return _core.statement_of(owner, method, args or (named,))
 
@@ -228,6 +267,7 @@ def _statement_of(
 def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     method, is_async = execute.__name__, inspect.iscoroutinefunction(execute)
     is_new = library.startswith(("psycopg2", "redis")) or is_async or method in ("copy", "stream")
+    may_try = library.startswith("psycopg") and method in ("execute", "executemany", "callproc")
 
     def passed(self: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> str | None:
         """The statement, if it had to be judged."""
@@ -246,8 +286,9 @@ def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
         if not (text := passed(self, args, keywords)):
             return execute(self, *args, **keywords)
+        call = functools.partial(execute, self, *args, **keywords)
         try:
-            return execute(self, *args, **keywords)
+            return _tried(self, text, (args[1:], keywords), call) if may_try else call()
         except Exception:
             statements.note_failure(text)
             raise

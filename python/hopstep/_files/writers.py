@@ -32,8 +32,8 @@ class Written(NamedTuple):
     script: tuple[str, tuple[int, ...]] | None = None
     # The modules and handlers that `per_worker` has named. `None` in a job from before the fence.
     unfenced: tuple[int, ...] | None = None
-    # False in a job that 0.7.0 saved.
-    withholds_handlers: bool = False
+    # False in a job that 0.7.0 saved, which repeats exit handlers, seeds and counts as it did.
+    is_strict: bool = False
 
 
 def key(text: str) -> int:

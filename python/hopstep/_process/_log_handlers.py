@@ -346,7 +346,10 @@ class _Way:
         """If its formatter may read the task's data, or is not the client's."""
         spec = stand_in.spec
         is_clients = stand_in.outdated.get(handler, self) is handler.formatter
+        # A library's may ask for the exception that is being handled, as structlog's does.
+        is_stock = spec.formatter[0] in ("", "logging.Formatter", kind_of(None))
         needs_task = spec.has_own_formatter or not is_clients
+        needs_task |= not is_stock and sys.exc_info()[1] is not None
         with contextlib.suppress(Exception):
             if needs_task or spec.is_plain:
                 stand_in.renew_formatter(handler, record)

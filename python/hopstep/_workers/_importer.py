@@ -22,7 +22,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import handlers, set_ups, tables
+from hopstep._files import counts, handlers, set_ups, tables
 from hopstep._files import worker as _files
 from hopstep._modules import _copy_paths, _restore
 from hopstep._process import _variables
@@ -75,6 +75,7 @@ class _Loader(SourceFileLoader):
         name = self.name
         with (
             handlers.importing(),
+            counts.importing(module),
             _files.importing(name),
             tables.importing(),
             v0_4.importing(name),

@@ -1,0 +1,22 @@
+# The server judges an import's statement
+
+Subject: Code, files and packages
+
+**Problem.** Each worker's import brought back a row that the client had deleted, undid its `CREATE OR REPLACE`, and called a server's function again. [An earlier pass](2564-every-row-on-lost-rows-and-differences.md) knew no design, as a read and a write are the same `send`.
+
+| option | verdict |
+|---|---|
+| Refuse every seed and `CREATE OR REPLACE` | A model's trial did. It refuses the usual case, in which nothing has changed since the client's import |
+| Do not send them | Right if the worker has the client's server. One on each node would silently lack its seed |
+| Try the statement first, and then run it | A `SELECT` can take a session's lock, which a rollback keeps |
+| **Run it once within a savepoint, and ask the server what changed** | Built, for psycopg 2 and 3 |
+
+A seed is judged by the transaction's count of inserted rows, and a replacement by a digest of the views, functions and triggers. A `SELECT` with a call runs read-only, which the savepoint's end lifts. Anything that changed is rolled back, and the import raises. A seed with a computed value, such as a pid, may be meant for each process, and passes as before.
+
+If the server refuses our own statements, as one that only speaks PostgreSQL's protocol may, the program's runs unchecked.
+
+**Cost.** Up to five more round trips for each such statement of an import, which was not timed. An import that seeds a row and then rolls it back is refused, and one test had to opt in.
+
+**Left.** Set-ups, asynchronous cursors, MySQL, and a `DROP` followed by a `CREATE`. To refuse the connections of unchecked drivers, such as asyncpg, was not built: it would refuse every module that only opens a pool.
+
+**Tests.** `tests/runtime/test_task_state_trials.py`, and two that were expected to fail.

@@ -1,0 +1,93 @@
+"""Has PostgreSQL itself show whether a repeated import's statement changes anything.
+
+A seed, a replaced view and a function's call are harmless only if the server is as they left it.
+So each runs once, within a savepoint. See journal/3367-the-server-judges-an-imports-statement.md.
+"""
+
+import contextlib
+import inspect
+import re
+from collections.abc import Callable
+from typing import Any
+
+from hopstep._files import statements
+
+_IDLE, _IN_TRANSACTION = 0, 2
+_IS_READ_ONLY = "25006"
+# What is not built in has a number from 16384.
+_DEFINITIONS = """select md5(string_agg(it, '' order by it)) from (
+    select pg_get_viewdef(oid) from pg_class where relkind = 'v' and oid >= 16384
+    union all select oid || prosrc from pg_proc where oid >= 16384
+    union all select pg_get_triggerdef(oid) from pg_trigger where not tgisinternal) found (it)"""
+# Within a transaction, the server goes on counting and reports nothing.
+_ROWS = "select sum(n_tup_ins) from pg_stat_xact_user_tables where schemaname not like 'pg_temp%'"
+
+
+class Changes(Exception):
+    """The statement has been undone."""
+
+
+def trial(cursor: Any, text: str, is_constant: Callable[[], bool]) -> "Trial | None":
+    """`None` if it needs none, or the connection can take no statement of ours."""
+    connection, parts = cursor.connection, statements.split(text)
+    if getattr(cursor, "name", None) or getattr(connection, "_pipeline", None):
+        return None
+    is_ready = connection.info.transaction_status in (_IDLE, _IN_TRANSACTION)
+    # Redshift, which has no savepoints, gives its version as 8.
+    if not is_ready or getattr(connection, "async_", False) or connection.info.server_version < 1e5:
+        return None
+    if any(re.match(r"(?:begin|start|commit|end|rollback|vacuum|set)\b", it) for it in parts):
+        return None
+    sows = bool(statements.seeds(text, connection)) and is_constant()
+    replaces = any(it.startswith("create or replace") for it in parts)
+    only_calls = all(
+        re.match(r"select\b.*\w ?\((?!.*\bfor (?:update|share|no|key)\b)", it) for it in parts
+    )
+    if not (sows or replaces or (parts and only_calls)):
+        return None
+    return Trial(connection, sows, replaces, only_calls)
+
+
+class Trial:
+    def __init__(self, connection: Any, sows: bool, replaces: bool, only_calls: bool) -> None:
+        self._connection = connection
+        self._sows, self._replaces, self._only_calls = sows, replaces, only_calls
+        self._is_alone = connection.autocommit and connection.info.transaction_status == _IDLE
+
+    def run(self, call: Callable[[], Any], kind: Any) -> Any:
+        """`kind` is the driver's own class of cursors."""
+
+        def ask(text: str) -> object:
+            with contextlib.closing(kind(self._connection)) as cursor:
+                inspect.unwrap(kind.execute)(cursor, text)
+                return cursor.description and repr(cursor.fetchone())
+
+        def look() -> object:
+            return self._replaces and ask(_DEFINITIONS), self._sows and ask(_ROWS)
+
+        undo = "rollback" if self._is_alone else "rollback to hopstep"
+        try:
+            ask("begin" if self._is_alone else "savepoint hopstep")
+            before = look()
+            if self._only_calls:
+                ask("set local transaction_read_only = on")
+        except self._connection.Error:
+            # Other servers speak PostgreSQL's protocol, and lack some of this.
+            with contextlib.suppress(self._connection.Error):
+                ask(undo)
+            return call()
+        try:
+            result = call()
+        except Exception as error:
+            writes = getattr(error, "sqlstate", getattr(error, "pgcode", None)) == _IS_READ_ONLY
+            # Any other error leaves the program's transaction as it would have.
+            if (writes or self._is_alone) and not self._connection.closed:
+                ask(undo)
+            if writes and self._only_calls:
+                raise Changes from None
+            raise
+        if look() != before:
+            ask(undo)
+            raise Changes
+        ask("commit" if self._is_alone else "release hopstep")
+        return result
