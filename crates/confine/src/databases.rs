@@ -1,7 +1,7 @@
 //! Takes a whole version of a SQLite database that others are writing, with its log or its journal.
 //!
 //! It first takes no lock: it copies, and then checks that no writer has spoilt the copy. Only if writers spoil every
-//! try does it take a reader's locks, and then briefly. See journal/2661-a-whole-version-of-a-database.md.
+//! try does it take a reader's locks, and then briefly. With no log those hold writers up, which is an effect. See journal/2661-a-whole-version-of-a-database.md.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
@@ -10,11 +10,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use crate::effects::Unallowed;
 use crate::layer::Layer;
 use crate::{check, fail};
 
 const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const SMALLEST_PAGE: u64 = 512;
+/// In the database's header. It is 2 if writers use a log, whether or not one is there now.
+const WRITE_VERSION_AT: u64 = 18;
 const LOG_HEADER_BYTES: usize = 32;
 /// The bytes that SQLite's readers share, and that a writer locks before it changes the file.
 const SHARED_BYTES: (i64, i64) = (0x4000_0002, 510);
@@ -24,6 +27,8 @@ const RESERVED_BYTE: (i64, i64) = (0x4000_0001, 1);
 const FIRST_READ_MARK: (i64, i64) = (123, 1);
 
 const UNLOCKED_FOR: Duration = Duration::from_millis(500);
+/// Before an effect is asked for.
+const UNLOCKED_WITH_NO_LOG_FOR: Duration = Duration::from_secs(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// Writers of a database that has no log wait meanwhile, by default for up to 5 s.
 const LONGEST_LOCK: Duration = Duration::from_millis(250);
@@ -55,6 +60,11 @@ fn lock(file: &File, command: i32, (start, length): (i64, i64)) -> io::Result<i3
 
 pub fn has_writer(path: &Path) -> io::Result<bool> {
     Ok(lock(&File::open(path)?, libc::F_OFD_GETLK, RESERVED_BYTE)? != libc::F_UNLCK)
+}
+
+fn uses_log(database: &File) -> io::Result<bool> {
+    let mut version = [0];
+    database.read_exact_at(&mut version, WRITE_VERSION_AT).map(|()| version == [2])
 }
 
 /// It changes whenever the log starts again.
@@ -101,16 +111,16 @@ pub fn try_copy<F: AsFd>(
     let draft = new_file(database.metadata()?.len())?;
     let copy = as_file(&draft)?;
     let is_being_written = || lock(&database, libc::F_OFD_GETLK, SHARED_BYTES).map(|it| it != libc::F_UNLCK);
+    if locks && lock(&database, libc::F_OFD_SETLK, SHARED_BYTES).is_err() {
+        return Ok(None);
+    }
+    // Only now, as the last writer to close removes it. With none, the next writer's checkpoints cannot be held back.
     let index = locks.then(|| File::open(beside(path, "-shm")).ok()).flatten();
-    let is_locked = || {
-        lock(&database, libc::F_OFD_SETLK, SHARED_BYTES).is_ok()
-            && index.as_ref().is_none_or(|it| lock(it, libc::F_OFD_SETLK, FIRST_READ_MARK).is_ok())
-    };
-    if locks && !is_locked() {
+    if index.as_ref().is_some_and(|it| lock(it, libc::F_OFD_SETLK, FIRST_READ_MARK).is_err()) {
         return Ok(None);
     }
     let before = log_header(path);
-    let holds_writers_up = locks && index.is_none();
+    let holds_writers_up = locks && !uses_log(&database)?;
     let until = holds_writers_up.then(|| Instant::now() + LONGEST_LOCK);
     if before.is_none() && is_being_written()? {
         return Ok(None);
@@ -142,7 +152,13 @@ pub fn try_copy<F: AsFd>(
 pub fn copy_up(layer: &Layer, path: &Path, real: &Metadata) -> io::Result<()> {
     let began = Instant::now();
     let (draft, side) = loop {
-        match try_copy(path, began.elapsed() > UNLOCKED_FOR, |bytes| layer.draft(bytes))? {
+        let is_harmless = uses_log(&File::open(path)?)?;
+        let what = format!("lock {} for up to 0.25 s, which holds up or fails its writers", path.display());
+        let may_lock = is_harmless || layer.allowed.contains(&what);
+        if !may_lock && began.elapsed() > UNLOCKED_WITH_NO_LOG_FOR {
+            return Err(io::Error::other(Unallowed(what)));
+        }
+        match try_copy(path, may_lock && began.elapsed() > UNLOCKED_FOR, |bytes| layer.draft(bytes))? {
             Some(version) => break version,
             None if began.elapsed() > GIVE_UP_AFTER => return fail(libc::EBUSY),
             None => std::thread::sleep(TRY_AGAIN_AFTER),

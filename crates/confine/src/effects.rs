@@ -7,14 +7,14 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use crate::caller::Caller;
 use crate::calls::Subject;
 use crate::fail;
 use crate::files::Files;
 
-const MOST_ADDRESS_BYTES: u64 = 128;
+pub const MOST_ADDRESS_BYTES: u64 = 128;
 /// `UIO_MAXIOV`, past which the kernel sends no more at once.
 const MOST_MESSAGES: u64 = 1024;
 /// `MAX_ARG_STRLEN`.
@@ -23,12 +23,27 @@ const MOST_SHOWN_LETTERS: usize = 400;
 /// The C library tries this cache before it reads the files itself.
 const NAME_CACHE: &str = "nscd/socket";
 
-/// A call that waits. Dropping this makes it fail with `EPERM`.
+/// The supervisor itself would have this effect, to answer a call.
+#[derive(Debug)]
+pub struct Unallowed(pub String);
+
+impl fmt::Display for Unallowed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Unallowed {}
+
+/// A call that waits. Dropping this makes it fail with `errno`.
 pub struct Effect {
     /// As in "connect to 10.0.0.7:5432".
     pub what: String,
     /// The kernel's id for the thread of this process that makes the call, or that started the process which does.
     pub thread: i32,
+    /// The socket and the address, for a `connect` by this process itself.
+    pub connect: Option<(i32, Vec<u8>)>,
+    pub errno: i32,
     pub(crate) call: u64,
     pub(crate) is_allowed: bool,
     pub(crate) verdicts: Arc<Verdicts>,
@@ -36,8 +51,8 @@ pub struct Effect {
 
 /// The way back to the supervisor.
 pub(crate) struct Verdicts {
-    /// Each call, with what is allowed from now on.
-    pub sender: mpsc::Sender<(u64, Option<String>)>,
+    /// Each call, with what is allowed from now on, or else its `errno`.
+    pub sender: mpsc::Sender<(u64, Result<String, i32>)>,
     pub bell: OwnedFd,
 }
 
@@ -50,7 +65,10 @@ impl Effect {
 
 impl Drop for Effect {
     fn drop(&mut self) {
-        _ = self.verdicts.sender.send((self.call, self.is_allowed.then(|| self.what.clone())));
+        _ = self
+            .verdicts
+            .sender
+            .send((self.call, self.is_allowed.then(|| self.what.clone()).ok_or(self.errno)));
         _ = rustix::io::write(&self.verdicts.bell, &1u64.to_ne_bytes());
     }
 }

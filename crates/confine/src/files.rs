@@ -4,7 +4,7 @@
 
 use std::ffi::CString;
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -26,7 +26,7 @@ const HARMLESS_DEVICES: [(u32, u32); 5] = [(1, 3), (1, 5), (1, 7), (1, 8), (1, 9
 const DONE: io::Result<Answer> = Ok(Answer::Returns(0));
 
 pub struct Files {
-    layer: Layer,
+    pub layer: Layer,
     listings: Listings,
     /// The kernel cannot put a process in a folder that is only in the layer, so its working folder is kept here.
     /// `None` says that the kernel's is right. One that is not listed has its parent's.
@@ -157,10 +157,16 @@ impl Files {
                     access(&entry.path, Access::WRITE_OK)?;
                 }
                 let own = self.layer.copy_up(&entry, flags)?;
-                if !only_appends(flags) {
+                let readers = entry.real.as_ref().map(|real| readers_of(caller, real)).unwrap_or_default();
+                if !only_appends(flags) || !readers.is_empty() {
                     self.layer.fill(&fs::symlink_metadata(&own)?)?;
                 }
-                own
+                let reopen = |(descriptor, place, flags)| {
+                    let mut reader = open(&own, libc::O_RDONLY)?;
+                    reader.seek(SeekFrom::Start(place)).map(|_| (descriptor, reader, flags))
+                };
+                let readers = readers.into_iter().map(reopen).collect::<io::Result<_>>()?;
+                return Ok(Answer::Replaces(open(&own, flags & !(O_CREAT | libc::O_PATH))?, flags, readers));
             }
         };
         if !needs_own && !entry.is_diverted {
@@ -376,6 +382,18 @@ impl Files {
         let _turn = self.layer.take_turn()?;
         self.layer.fill(&fs::metadata(caller.link(descriptor))?).map(|()| Answer::Passes)
     }
+}
+
+/// The caller's descriptors of a real file, each with its position and its flags. They must see its own writes too.
+fn readers_of(caller: Caller, real: &fs::Metadata) -> Vec<(i32, u64, i32)> {
+    let reader = |entry: fs::DirEntry| {
+        fs::metadata(entry.path()).ok().filter(|it| (it.dev(), it.ino()) == (real.dev(), real.ino()))?;
+        let descriptor: i32 = entry.file_name().to_str()?.parse().ok()?;
+        let field = |name, radix| caller.field(&format!("fdinfo/{descriptor}"), name, radix);
+        let flags = field("flags:", 8).filter(|it| *it as i32 & O_ACCMODE == libc::O_RDONLY)?;
+        Some((descriptor, field("pos:", 10)? as u64, flags as i32))
+    };
+    fs::read_dir(caller.proc("fd")).into_iter().flatten().flatten().filter_map(reader).collect()
 }
 
 /// No folder on the path is a link, and nor is its end.

@@ -11,9 +11,10 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirEntry, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirEntryExt, FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
 
+use rustc_hash::FxHashSet;
 use tempfile::NamedTempFile;
 
 use crate::caller::Caller;
@@ -24,8 +25,12 @@ const MOST_LINKS: u32 = 40;
 const SPARE_BYTES: u64 = 4 << 30;
 /// A larger file that is only appended to, as a log is, is not copied until it is read.
 const FILLED_AT_ONCE_BYTES: u64 = 1 << 20;
+/// So much of such a file's end shows whether it still has the same start.
+const TAIL_BYTES: u64 = 4096;
 
 pub struct Layer {
+    /// The effects that this process may have.
+    pub allowed: FxHashSet<String>,
     folder: PathBuf,
     files: PathBuf,
     turn: File,
@@ -106,7 +111,8 @@ impl Layer {
         let (owners, held) = store::hold(owner)?;
         let folder = folder_of(&owners, run);
         ["files", "hidden", "unfilled"].iter().try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
-        Ok(Self { files: files_of(&owners, run), turn: File::open(&folder)?, folder, _held: held })
+        let (files, turn) = (files_of(&owners, run), File::open(&folder)?);
+        Ok(Self { allowed: FxHashSet::default(), files, turn, folder, _held: held })
     }
 
     /// Take it before finding what is to be changed.
@@ -265,7 +271,9 @@ impl Layer {
             let note = self.unfilled(&draft.as_file().metadata()?);
             // So that no other file gets its inode.
             fs::hard_link(draft.path(), note.with_extension("kept"))?;
-            fs::write(note, [&real.len().to_ne_bytes(), path.as_os_str().as_bytes()].concat())?;
+            let words =
+                [real.len(), real.ino(), tail_of(&File::open(path)?, real.len())?].map(u64::to_ne_bytes);
+            fs::write(note, [words.as_flattened(), path.as_os_str().as_bytes()].concat())?;
             self.publish(draft, path, real)?;
         } else if look(&own)?.is_none() {
             let mut draft = self.draft(real.len())?;
@@ -283,13 +291,31 @@ impl Layer {
     pub fn fill(&self, own: &Metadata) -> io::Result<()> {
         let note = self.unfilled(own);
         let Ok(text) = fs::read(&note) else { return Ok(()) };
-        let Some((length, path)) = text.split_first_chunk() else { return fail(libc::EIO) };
-        let length = u64::from_ne_bytes(*length);
+        let Some((words, path)) = text.split_first_chunk::<24>() else { return fail(libc::EIO) };
+        let [length, inode, tail] = std::array::from_fn(|at| u64::from_ne_bytes(words.as_chunks().0[at]));
+        // A rotation gives it another name in its folder.
+        let path = Path::new(OsStr::from_bytes(path));
+        let neighbours = fs::read_dir(path.parent().unwrap_or(path)).into_iter().flatten().flatten();
+        let renamed = neighbours.filter(|it| it.ino() == inode).map(|it| it.path());
+        let mut real = std::iter::once(path.into()).chain(renamed).filter_map(|it| File::open(it).ok());
+        let is_same = |it: &File| {
+            it.metadata().is_ok_and(|it| it.ino() == inode) && tail_of(it, length).is_ok_and(|it| it == tail)
+        };
+        let Some(real) = real.find(is_same) else { return fail(libc::ESTALE) };
         self.draft(length)?;
         let mut file = File::options().write(true).open(note.with_extension("kept"))?;
-        io::copy(&mut File::open(OsStr::from_bytes(path))?.take(length), &mut file)?;
+        if io::copy(&mut (&real).take(length), &mut file)? < length || !is_same(&real) {
+            return fail(libc::ESTALE);
+        }
         fs::remove_file(note)
     }
+}
+
+/// A digest of the bytes just before `length`.
+fn tail_of(file: &File, length: u64) -> io::Result<u64> {
+    let mut tail = [0; TAIL_BYTES as usize];
+    file.read_exact_at(&mut tail, length - TAIL_BYTES)?;
+    Ok(u64::from_ne_bytes(blake3::hash(&tail).as_bytes().as_chunks().0[0]))
 }
 
 pub fn only_appends(flags: i32) -> bool {

@@ -9,12 +9,11 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::{Arc, mpsc};
 use std::{io, ptr, thread};
 
-use rustc_hash::FxHashSet;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 use crate::caller::Caller;
 use crate::calls::Request;
-use crate::effects::{self, Effect, Verdicts};
+use crate::effects::{self, Effect, Unallowed, Verdicts};
 use crate::files::Files;
 use crate::layer::Layer;
 use crate::{check, fail, filter};
@@ -28,6 +27,8 @@ pub enum Answer {
     Returns(i64),
     /// The call gives a descriptor for this file. With the flags of its open.
     Opens(File, i32),
+    /// The same, for a file that has just entered the layer. Each of these descriptors of the real one gets the file beside it.
+    Replaces(File, i32, Vec<(i32, File, i32)>),
     /// It passes once each of these effects is allowed.
     Needs(Vec<String>),
 }
@@ -35,7 +36,6 @@ pub enum Answer {
 struct Supervisor {
     listener: RawFd,
     files: Files,
-    allowed: FxHashSet<String>,
     /// The calls that wait for a verdict.
     held: Vec<libc::seccomp_notif>,
     effects: mpsc::Sender<Effect>,
@@ -54,9 +54,9 @@ pub fn start(owner: u64, run: u64) -> io::Result<mpsc::Receiver<Effect>> {
         std::mem::forget(verdicts.clone());
         match keep_only([listener, verdicts.bell.as_raw_fd()]).and_then(|()| Layer::open(owner, run)) {
             Ok(layer) => {
-                let (files, allowed, held) = (Files::new(layer), FxHashSet::default(), Vec::new());
+                let (files, held) = (Files::new(layer), Vec::new());
                 _ = report.send(Ok(()));
-                Supervisor { listener, files, allowed, held, effects, verdicts }.run(&answered)
+                Supervisor { listener, files, held, effects, verdicts }.run(&answered)
             }
             Err(error) => _ = report.send(Err(error)),
         }
@@ -98,7 +98,7 @@ fn keep_only(mut kept: [RawFd; 2]) -> io::Result<()> {
 }
 
 impl Supervisor {
-    fn run(mut self, verdicts: &mpsc::Receiver<(u64, Option<String>)>) {
+    fn run(mut self, verdicts: &mpsc::Receiver<(u64, Result<String, i32>)>) {
         // SAFETY: it takes a number. Before Linux 6.6 it fails, and each answer takes longer.
         unsafe { libc::ioctl(self.listener, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, TAKE_TURNS) };
         // SAFETY: nothing closes it.
@@ -130,15 +130,15 @@ impl Supervisor {
         check(unsafe { libc::ioctl(self.listener, request, ptr::from_mut(value)) }.into()).map(drop)
     }
 
-    fn take_verdict(&mut self, id: u64, allowed: Option<String>) {
+    fn take_verdict(&mut self, id: u64, allowed: Result<String, i32>) {
         let Some(index) = self.held.iter().position(|it| it.id == id) else { return };
         let call = self.held.swap_remove(index);
         match allowed {
-            Some(what) => {
-                self.allowed.insert(effects::same_as(&what));
+            Ok(what) => {
+                self.files.layer.allowed.insert(effects::same_as(&what));
                 self.serve(call);
             }
-            None => self.reply(id, 0, libc::EPERM, 0),
+            Err(errno) => self.reply(id, 0, errno, 0),
         }
     }
 
@@ -156,33 +156,61 @@ impl Supervisor {
             match answer {
                 Answer::Passes => pass(self),
                 Answer::Returns(value) => self.reply(id, value, 0, 0),
-                Answer::Opens(file, flags) => {
-                    let mut gift = libc::seccomp_notif_addfd {
-                        id,
-                        flags: libc::SECCOMP_ADDFD_FLAG_SEND as u32,
-                        srcfd: file.as_raw_fd() as u32,
-                        newfd: 0,
-                        newfd_flags: (flags & libc::O_CLOEXEC) as u32,
-                    };
-                    self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift)?;
-                }
-                Answer::Needs(all) => match all
-                    .into_iter()
-                    .find(|it| !self.allowed.contains(&effects::same_as(it)))
-                {
-                    None => pass(self),
-                    Some(what) => {
-                        let (thread, verdicts) = (caller.thread_of_root().0, self.verdicts.clone());
-                        self.held.push(call);
-                        _ = self.effects.send(Effect { what, thread, call: id, is_allowed: false, verdicts });
+                Answer::Opens(file, flags) => self.give(id, &file, flags, None)?,
+                Answer::Replaces(file, flags, readers) => {
+                    for (descriptor, reader, flags) in readers {
+                        self.give(id, &reader, flags, Some(descriptor))?;
                     }
-                },
+                    self.give(id, &file, flags, None)?;
+                }
+                Answer::Needs(all) => {
+                    let allowed = &self.files.layer.allowed;
+                    match all.into_iter().find(|it| !allowed.contains(&effects::same_as(it))) {
+                        None => pass(self),
+                        Some(what) => self.hold(call, what),
+                    }
+                }
             }
             Ok(())
         });
-        if let Err(error) = sent {
-            self.reply(id, 0, error.raw_os_error().unwrap_or(libc::EIO), 0);
+        match sent.map_err(io::Error::downcast) {
+            Ok(()) => {}
+            Err(Ok(Unallowed(what))) => self.hold(call, what),
+            Err(Err(error)) => self.reply(id, 0, error.raw_os_error().unwrap_or(libc::EIO), 0),
         }
+    }
+
+    /// Puts the file in place of one of the caller's descriptors, or else answers the call with a new one.
+    fn give(&self, id: u64, file: &File, flags: i32, in_place_of: Option<i32>) -> io::Result<()> {
+        let how = in_place_of.map_or(libc::SECCOMP_ADDFD_FLAG_SEND, |_| libc::SECCOMP_ADDFD_FLAG_SETFD);
+        let mut gift = libc::seccomp_notif_addfd {
+            id,
+            flags: how as u32,
+            srcfd: file.as_raw_fd() as u32,
+            newfd: in_place_of.unwrap_or(0) as u32,
+            newfd_flags: (flags & libc::O_CLOEXEC) as u32,
+        };
+        self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift)
+    }
+
+    fn hold(&mut self, call: libc::seccomp_notif, what: String) {
+        let (caller, [socket, address, length, ..]) = (Caller(call.pid as i32), call.data.args);
+        let is_own = i64::from(call.data.nr) == libc::SYS_connect && caller.process() == Caller::root();
+        let address =
+            is_own.then(|| caller.read(address, length.min(effects::MOST_ADDRESS_BYTES)).ok()).flatten();
+        let (thread, verdicts) = (caller.thread_of_root().0, self.verdicts.clone());
+        let connect = address.map(|it| (socket as i32, it));
+        self.held.push(call);
+        let errno = libc::EPERM;
+        _ = self.effects.send(Effect {
+            what,
+            thread,
+            connect,
+            errno,
+            call: call.id,
+            is_allowed: false,
+            verdicts,
+        });
     }
 
     fn answer(&mut self, caller: Caller, request: Request) -> io::Result<Answer> {

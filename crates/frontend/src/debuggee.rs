@@ -135,7 +135,8 @@ impl Debuggee {
     /// What another `hopstep` command, such as `failures`, prints of this cluster. It runs in `folder`.
     pub fn command(&self, command: &str, arguments: &str, folder: &Path) -> Result<String> {
         let mut process = std::process::Command::new(&self.python);
-        process.args(["-P", "-m", "hopstep", command]).args(arguments.split_whitespace());
+        let Some(words) = shlex::split(arguments) else { bail!("a quote is not closed") };
+        process.args(["-P", "-m", "hopstep", command]).args(words);
         process.env("HOPSTEP_CLUSTER", std::path::absolute(&self.cluster)?).current_dir(folder);
         let done = process.output()?;
         let [output, notices] = [&done.stdout, &done.stderr].map(|it| String::from_utf8_lossy(it));

@@ -57,6 +57,8 @@ pub enum Entry<'a> {
         deps: Cow<'a, [ObjectId]>,
     },
     Resources(Vec<(String, String, crate::actors::Resources)>),
+    /// What a look-up has found, as in `ActorReply::Handle`.
+    Actor(Option<(TaskId, Bytes)>),
 }
 
 /// What a key begins with. Kept files depend on these numbers.
@@ -73,6 +75,7 @@ pub enum Kind {
     Numpy,
     Reading,
     Gauss,
+    Actor,
 }
 
 #[inline]
@@ -137,6 +140,8 @@ pub struct Found {
     pub recording: Recording,
     /// The nodes that have lately taken their tapes with them, and how long ago.
     pub lost: Vec<(String, Duration)>,
+    /// Those of these attempts, by task and number, that failed in a way that is tried again.
+    pub retried: Vec<(TaskId, u32)>,
 }
 
 /// One attempt that has ended. Any text may hold control codes.

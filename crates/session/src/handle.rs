@@ -280,12 +280,12 @@ impl Session {
     }
 
     /// For each job that runs, or else for each recorded one, its outermost task that passes. This blocks.
-    pub fn find_jobs(&self, filter: &crate::Filter, are_finished: bool) -> Result<Vec<TaskInfo>> {
+    pub fn find_jobs(&self, filter: &crate::Filter, are_finished: bool) -> Result<Tree> {
         let running = || self.call(Request::Find(filter.clone()), expect!(Tasks)).wait();
         match (filter.is_empty(), are_finished) {
-            (true, false) => self.jobs().wait(),
+            (true, false) => self.jobs().wait().map(|tasks| Tree { tasks, missing: None }),
             (true, true) => self.finished_jobs(),
-            (false, false) => running(),
+            (false, false) => running().map(|tasks| Tree { tasks, missing: None }),
             (false, true) => self.0.shared.find_finished(filter, running),
         }
     }
@@ -301,7 +301,7 @@ impl Session {
     }
 
     /// The top-level task of each recorded job that has ended, newest first.
-    pub fn finished_jobs(&self) -> Result<Vec<TaskInfo>> {
+    pub fn finished_jobs(&self) -> Result<Tree> {
         self.0.shared.finished_jobs()
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use hopstep_session::{Filter, JobId, Options, Session};
 use serde_json::{Value, json};
 
-use crate::listing::{session_json, task_json, tree_json};
+use crate::listing::{jobs_json, session_json, tree_json};
 
 fn connect(cluster: &Path) -> Result<Session> {
     Ok(Session::connect(Options { cluster: cluster.into(), tool: true, ..Options::default() })?)
@@ -15,7 +15,7 @@ fn connect(cluster: &Path) -> Result<Session> {
 
 pub fn jobs_as_json(cluster: &Path, filter: &Filter, finished: bool) -> Result<Value> {
     let jobs = connect(cluster)?.find_jobs(filter, finished)?;
-    Ok(json!({"jobs": jobs.iter().map(task_json).collect::<Value>()}))
+    Ok(jobs_json(&jobs.tasks, jobs.missing))
 }
 
 pub fn sessions_as_json(cluster: &Path) -> Result<Value> {

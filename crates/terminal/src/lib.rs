@@ -35,10 +35,17 @@ pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u
 pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
     let filter = Filter::try_from(args.label.clone())?;
     look(cluster, |session| {
-        let mut jobs = session.find_jobs(&filter, args.finished)?;
+        let Tree { tasks: mut jobs, missing } = session.find_jobs(&filter, args.finished)?;
         if jobs.is_empty() && !filter.is_empty() && !args.json {
-            let ended = if args.finished { Vec::new() } else { session.find_jobs(&filter, true)? };
-            return Ok(listing::no_job_has(&filter, args.finished, &ended));
+            let ended = if args.finished {
+                Tree { tasks: jobs, missing }
+            } else {
+                session.find_jobs(&filter, true)?
+            };
+            return Ok(listing::warned(
+                listing::no_job_has(&filter, args.finished, &ended.tasks),
+                &ended.missing,
+            ));
         }
         let fits =
             |wanted: &Option<String>, found: &str| wanted.as_ref().is_none_or(|wanted| wanted == found);
@@ -47,13 +54,14 @@ pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
                 && fits(&args.function, &job.function)
                 && fits(&args.state, job.state_name())
         });
-        Ok(match args {
-            JobsArgs { json: true, .. } => as_json("jobs", &jobs, listing::task_json),
+        let text = match args {
+            JobsArgs { json: true, .. } => return Ok(json_text(listing::jobs_json(&jobs, missing))),
             JobsArgs { group: true, .. } => listing::job_groups(&jobs),
             JobsArgs { finished: true, all, .. } => listing::finished_jobs(&jobs, all),
             JobsArgs { all: true, .. } => listing::each_job(&jobs),
             _ => listing::jobs(&jobs),
-        })
+        };
+        Ok(listing::warned(text, &missing))
     })
 }
 

@@ -122,7 +122,17 @@ pub fn tasks(Tree { tasks, missing }: &Tree) -> Text {
     let last: &[_] = if has_ended { &["TOOK", "RESULT"] } else { &["WAITS FOR"] };
     let table =
         labelled_table(&[&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL"], last].concat(), tasks, row);
-    missing.iter().fold(table, |table, missing| table.and(NOTICE, format!("\nWarning: {missing}.")))
+    warned(table, missing)
+}
+
+pub fn warned(listing: Text, missing: &Option<String>) -> Text {
+    missing.iter().fold(listing, |listing, missing| listing.and(NOTICE, format!("\nWarning: {missing}.")))
+}
+
+pub fn jobs_json(jobs: &[TaskInfo], missing: Option<String>) -> Value {
+    let mut answer = json!({"jobs": jobs.iter().map(task_json).collect::<Value>()});
+    missing.into_iter().for_each(|missing| answer["missing"] = missing.into());
+    answer
 }
 
 pub fn tree_json(tree: &Tree) -> Value {

@@ -142,6 +142,8 @@ impl State {
             self.discard(scene);
             return EffectStop::Later;
         };
+        // A `follow` could only wait behind this pause.
+        step = step.or_else(|| self.attempts.get_mut(&ticket)?.following.pop());
         if let Some(loading) = &mut *LOADING.lock() {
             (step, loading.has_stopped) = (step.or(loading.step), true);
         }

@@ -37,7 +37,9 @@ pub fn enter(
 ) {
     // Which function `singledispatch` calls is not known yet.
     let dispatches = instance_dict(function).is_some_and(|dict| dict.contains("dispatch").unwrap_or(false));
-    let code = Code::of_function(function).filter(|_| !dispatches).map(|code| share(&code.0));
+    let code = Code::of_function(function)
+        .filter(|_| !dispatches && !crate::past::is_decorated())
+        .map(|code| share(&code.0));
     begin(function.py(), ticket, session, crate::effects::end_loading(stop), code);
 }
 

@@ -62,7 +62,7 @@ pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
 pub use methods::{enter_method, leave_constructor, leave_method};
 pub use past::reads::after_get;
-pub use past::{Given, pause_now};
+pub use past::{Given, expect_return, pause_now};
 pub use slow::examine;
 pub use stop::{is_stopped_or_stepping, time_parked};
 pub use versions::check_python;

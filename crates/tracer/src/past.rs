@@ -2,11 +2,13 @@
 
 pub(crate) mod reads;
 
+use std::sync::OnceLock;
+
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::{Reason, Variable};
 use pyo3::prelude::*;
 
-use crate::frames::{Live, View, address, stack_from};
+use crate::frames::{Code, Live, View, address, stack_from};
 use crate::guard::contained;
 use crate::hooks::RETURNED;
 use crate::host::{ThreadHandle, host};
@@ -44,6 +46,36 @@ pub(crate) fn step_back(py: Python<'_>) -> Option<hopstep_protocol::debug::StepI
     })
 }
 
+/// For a `back` into a decorated function, which its decorator may call again, or whose value it may change.
+struct Decorated {
+    /// The addresses of the outermost wrapper's code, and of the function's own.
+    wrapper: usize,
+    inner: usize,
+    may_be_result: fn(&Bound<'_, PyAny>) -> bool,
+}
+
+static DECORATED: OnceLock<Decorated> = OnceLock::new();
+
+/// Before `enter`, in a run that is to stop where the task's result is returned.
+pub fn expect_return(function: &Bound<'_, PyAny>, may_be_result: fn(&Bound<'_, PyAny>) -> bool) {
+    let wrapper = function
+        .get_type()
+        .name()
+        .is_ok_and(|it| it == "function")
+        .then(|| function.getattr("__code__").ok());
+    let codes = wrapper.flatten().zip(Code::of_function(function));
+    let codes = codes.map(|(wrapper, inner)| (address(&wrapper), address(&inner.0)));
+    let dispatches = codes.is_some() && function.hasattr("dispatch").unwrap_or(false);
+    if let Some((wrapper, inner)) = codes.filter(|(wrapper, inner)| wrapper != inner && !dispatches) {
+        DECORATED.get_or_init(|| Decorated { wrapper, inner, may_be_result });
+    }
+}
+
+/// Then every function's returns are watched.
+pub(crate) fn is_decorated() -> bool {
+    DECORATED.get().is_some()
+}
+
 /// Lands a `back`, if this is the return of the task's own call. True if the thread paused.
 pub(crate) fn on_return(py: Python<'_>, frame: &Live<'_>, value: &Bound<'_, PyAny>) -> PyResult<bool> {
     let Some(step) = step_back(py) else { return Ok(false) };
@@ -52,7 +84,15 @@ pub(crate) fn on_return(py: Python<'_>, frame: &Live<'_>, value: &Bound<'_, PyAn
         let code = address(&view.live(py).code().0);
         state::with(|state| state.threads.get(&me).is_some_and(|it| it.mode.watches(code)))
     };
-    if stack.iter().rposition(is_tasks) != Some(0) {
+    let is_outermost = |code| {
+        address(&frame.code().0) == code
+            && stack.iter().rposition(|it| address(&it.live(py).code().0) == code) == Some(0)
+    };
+    let lands = match DECORATED.get() {
+        Some(it) => is_outermost(it.wrapper) || is_outermost(it.inner) && (it.may_be_result)(value),
+        None => stack.iter().rposition(is_tasks) == Some(0),
+    };
+    if !lands {
         return Ok(false);
     }
     let Some(mut scene) = Scene::new(py, stack, Stage::Returning)? else { return Ok(false) };
@@ -61,6 +101,7 @@ pub(crate) fn on_return(py: Python<'_>, frame: &Live<'_>, value: &Bound<'_, PyAn
 }
 
 /// Each way to name a parameter of this frame that was given as a ref. Only the task's own frame has any.
+/// One that has been assigned since is `first NAME`.
 pub(crate) fn given(py: Python<'_>, ticket: Ticket, view: &View) -> PyResult<Vec<Variable>> {
     let callers = stack_from(view.live(py).caller())?;
     if !callers.iter().all(|it| it.live(py).code().is_wrapper().unwrap_or(false)) {
@@ -98,9 +139,11 @@ pub(crate) fn given(py: Python<'_>, ticket: Ticket, view: &View) -> PyResult<Vec
                 }
             }
         };
-        // A decorator may have changed the arguments.
-        if callers.is_empty() || found.is_some_and(|it| address(&it) == expected) {
+        // A decorator may have changed the arguments, or the task may have assigned the name since.
+        if found.is_some_and(|it| address(&it) == expected) {
             named.extend(names.into_iter().map(|name| reads::bare_ref(name, id)));
+        } else if callers.is_empty() {
+            named.extend(names.into_iter().map(|name| reads::bare_ref(format!("first {name}"), id)));
         }
     }
     Ok(named)

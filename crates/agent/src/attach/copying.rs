@@ -110,8 +110,13 @@ pub(crate) fn tell_of_end(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: 
     let sessions = attempt_state(rt, ticket).map(|it| it.copied_by.clone()).unwrap_or_default();
     let only = |words: &str| Ending { words: words.into(), pickle: None };
     for session in sessions {
+        let (number, retries) =
+            (rt.executor[&ticket].number, rt.executor[&ticket].spec.call.options.max_retries);
         let ending = match verdict {
-            Some(Verdict::Returned(values)) => values.first().map_or(only("returned"), ending_of),
+            Some(Verdict::Returned(values)) => Ending::of_all(values.iter().map(ending_of)),
+            Some(Verdict::Raised { error, retry: true }) if number <= retries => {
+                only(&format!("{} in attempt {number}, and was tried again", ending_of(error).words))
+            }
             Some(Verdict::Raised { error, .. }) => ending_of(error),
             Some(Verdict::Failed(failure, why)) => ending_of(&Outcome::Failed(*failure, why.clone())),
             _ => only("was given up"),

@@ -2,7 +2,7 @@
 
 pub mod file;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::survey::{Answer, Question, Response, Survey};
@@ -35,11 +35,13 @@ pub struct Search<F> {
     nodes: Option<Vec<(PeerId, String)>>,
     /// The nodes that are lost or silent, and for how long.
     lost: BTreeMap<String, Duration>,
+    /// As `Found::retried`.
+    retried: BTreeSet<(TaskId, u32)>,
 }
 
 impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
     pub fn new(survey: F) -> Self {
-        Self { survey, nodes: None, lost: BTreeMap::new() }
+        Self { survey, nodes: None, lost: BTreeMap::new(), retried: BTreeSet::new() }
     }
 
     /// What all nodes have, or the one with this name.
@@ -62,6 +64,7 @@ impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
                     for (name, age) in found.lost {
                         self.lost.entry(name).and_modify(|known| *known = age.min(*known)).or_insert(age);
                     }
+                    self.retried.extend(found.retried);
                     all.rows.extend(found.rows);
                     all.omitted += found.omitted;
                     all.recording.tapes.extend(found.recording.tapes);
@@ -88,7 +91,7 @@ impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
     /// One for each task, and how many more did not fit.
     pub fn rows(&mut self, wanted: Wanted) -> Result<(Vec<Row>, u64)> {
         let Found { mut rows, omitted, .. } = self.ask(wanted, None)?;
-        keep_last_attempts(&mut rows, |row| row);
+        self.keep_last_attempts(&mut rows, |row| row);
         Ok((rows, omitted))
     }
 
@@ -126,7 +129,7 @@ impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
     /// With that one tape.
     pub fn tape(&mut self, row: &Row) -> Result<Recording> {
         let mut recording = self.ask(Wanted::Task(row.task), Some(&row.node))?.recording;
-        keep_last_attempts(&mut recording.tapes, |tape| &tape.row);
+        self.keep_last_attempts(&mut recording.tapes, |tape| &tape.row);
         match recording.tapes.is_empty() {
             true => Err(NoRecord::Gone(format!("the record of task {} has just expired", row.task))),
             false => Ok(recording),
@@ -137,18 +140,37 @@ impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
     pub fn job(&mut self, job: JobId) -> Result<Recording> {
         let job = self.maker(job.0.result(0))?.job;
         let mut recording = self.ask(Wanted::Job(job), None)?.recording;
-        keep_last_attempts(&mut recording.tapes, |tape| &tape.row);
+        self.keep_last_attempts(&mut recording.tapes, |tape| &tape.row);
         match recording.tapes.iter().any(|tape| tape.row.task == job.0) {
             true => Ok(recording),
             false => Err(self.why_none(&format!("job {job}"), None)),
         }
     }
+
+    /// An attempt that was tried again does not stand for its task if the later one's record may be lost.
+    fn keep_last_attempts<T>(&self, all: &mut Vec<T>, row: impl Fn(&T) -> &Row) {
+        let ended = ends_of_namesakes(all.iter().map(&row));
+        all.retain(|it| ended.get(&row(it).job).is_none_or(|age| row(it).ages[0] < *age));
+        all.sort_by_key(|it| (row(it).task, !row(it).attempt, row(it).ages[1]));
+        all.dedup_by_key(|it| row(it).task);
+        let may_be_lost = |it: &Row| {
+            self.retried.contains(&(it.task, it.attempt)) && self.lost_within(Some(it.ages[1])).is_some()
+        };
+        all.retain(|it| !may_be_lost(row(it)));
+    }
 }
 
-/// A saved job's id can come again, so this goes by the time too.
-fn keep_last_attempts<T>(all: &mut Vec<T>, row: impl Fn(&T) -> &Row) {
-    all.sort_by_key(|it| (row(it).task, row(it).outcome.is_err(), !row(it).attempt, row(it).ages[1]));
-    all.dedup_by_key(|it| row(it).task);
+/// A saved job's id can come again. This gives how long ago the earlier job of each such id ended.
+fn ends_of_namesakes<'a>(rows: impl Iterator<Item = &'a Row>) -> BTreeMap<JobId, Duration> {
+    let mut tops = Vec::from_iter(rows.filter(|it| it.task == it.job.0));
+    tops.sort_by_key(|it| (it.job, it.ages[0]));
+    // A later attempt of one job has a higher number. Nodes answer at different times, which shifts their ages.
+    let is_earlier = |new: &Row, old: &Row| {
+        let slack =
+            if new.node == old.node || new.attempt == old.attempt { Duration::ZERO } else { SUSPECT_AFTER };
+        new.job == old.job && old.attempt >= new.attempt && old.ages[1] > new.ages[0] + slack
+    };
+    tops.windows(2).rev().filter(|it| is_earlier(it[0], it[1])).map(|it| (it[1].job, it[1].ages[1])).collect()
 }
 
 /// How many of the launches in these rows are not among the tasks, each of which comes once.

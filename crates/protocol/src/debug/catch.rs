@@ -107,6 +107,21 @@ pub struct Ending {
     pub pickle: Option<bytes::Bytes>,
 }
 
+impl Ending {
+    /// Of a task, from those of its results.
+    pub fn of_all(results: impl Iterator<Item = Self>) -> Self {
+        let mut results = Vec::from_iter(results);
+        let values: Option<Vec<_>> = results.iter().map(|it| it.words.strip_prefix("returned ")).collect();
+        match values.as_deref() {
+            Some([]) => Self { words: "returned".into(), pickle: None },
+            Some(values @ [_, _, ..]) => {
+                Self { words: format!("returned ({})", values.join(", ")), pickle: None }
+            }
+            _ => results.swap_remove(0),
+        }
+    }
+}
+
 /// Over 0, and at most 1. It holds the number's bits, so that it is `Eq`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share(u64);

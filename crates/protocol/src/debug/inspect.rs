@@ -74,6 +74,8 @@ pub enum Remark {
     Released(String),
     /// The locks and connections that its process has at this pause, which follows. Each completes "it has ...".
     Holds(super::StopId, Vec<String>),
+    /// The first way in which this run of a tape has differed from it.
+    Differs(String),
 }
 
 impl Remark {

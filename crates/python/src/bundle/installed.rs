@@ -37,6 +37,19 @@ pub struct Installed {
     bytecode: PathBuf,
 }
 
+fn folder_of(all: &Path, code: &[u8]) -> PathBuf {
+    all.join(format!("bundles/{}", BlobId::of(code)))
+}
+
+/// Before a worker is confined, as its locks then only seem to be taken. The files stay for as long as the process does.
+#[cfg(feature = "debugger")]
+pub fn unpack(code: &[u8]) {
+    let all = std::env::var_os(FILES_VARIABLE);
+    let write = |(bundle, all): (Bundle, OsString)| mirror::write(&folder_of(all.as_ref(), code), &bundle);
+    // A task that needs them meets any error again.
+    std::mem::forget(Bundle::decode(code).ok().zip(all).map(write));
+}
+
 /// Makes `code` this worker's bundle, or says why its tasks cannot run here.
 pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     let bundle = Bundle::decode(code).map_err(|_| "the client's code bundle is malformed")?;
@@ -49,8 +62,7 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     }
     let all = std::env::var_os(FILES_VARIABLE).ok_or("the node has named no folder for shipped files")?;
     let contents = bundle.files().filter_map(|(path, data)| Some((path.to_owned(), data?.clone()))).collect();
-    let (folder, bytecode) =
-        (Path::new(&all).join(format!("bundles/{}", BlobId::of(code))), Path::new(&all).join("bytecode"));
+    let (folder, bytecode) = (folder_of(all.as_ref(), code), Path::new(&all).join("bytecode"));
     if !bundle.extras.asked_for.is_empty() {
         crate::files::listen();
     }
@@ -100,6 +112,14 @@ pub fn imported_at_top(modules: impl DoubleEndedIterator<Item = String>) -> Vec<
 }
 
 impl Installed {
+    /// For a debugged task. An expression may read a package's data before the task has, and can write nothing.
+    #[cfg(feature = "debugger")]
+    pub fn unpack_data(&self, py: Python<'_>) {
+        if self.bundle.extras.files.values().any(Option::is_some) {
+            _ = self.write(py, false);
+        }
+    }
+
     pub(super) fn is_written(&self) -> bool {
         self.written.get().is_some()
     }

@@ -31,6 +31,8 @@ pub use collect::{
 };
 pub use hooks::watch_imports;
 use hopstep_protocol::{Blob, BlobId, Needs, wire};
+#[cfg(feature = "debugger")]
+pub use installed::unpack;
 pub use installed::{Installed, bundled_text, imported_at_top, install, installed_bundle, is_bundled};
 use pyo3::prelude::*;
 pub use runtime_env::RuntimeEnv;

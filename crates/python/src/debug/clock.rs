@@ -140,7 +140,7 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
 
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_pause: bool) {
     let is_running = |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.own().is_some());
-    if !Worker::get().is_none_or(is_running) || super::tape::replay::get().is_some() {
+    if !Worker::get().is_none_or(is_running) {
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
@@ -150,6 +150,8 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
     let mut shown = clock_of(ticket).map(|old| old.shown).unwrap_or_default();
     // A leap comes from a result that an earlier pause has made late.
     shown.is_shown |= pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
+    // A run from a tape reads the tape's times, so only its waits leave the pauses out.
+    shown.is_shown &= super::tape::replay::get().is_none();
     let clock = Clock {
         rate,
         is_paused: pace == Pace::Paused,

@@ -2,9 +2,9 @@
 //!
 //! The kernel holds its system calls (`hopstep_confine`). What it could do through its node is held here.
 
+mod relay;
+
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::sleep;
 use std::time::Duration;
@@ -16,18 +16,21 @@ use hopstep_protocol::survey::Question;
 use hopstep_protocol::worker::{FromWorker, Offer, Profile};
 use hopstep_protocol::{Call, Confinement, JobId, ObjectId, PeerId, Stream, TaskId};
 use hopstep_tracer::{self as tracer, EffectStop, Flag, Verdict};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pyo3::exceptions::PyPermissionError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
+use self::relay::Relay;
 use super::tape::replay;
 use crate::link::Link;
 use crate::worker::ending::{exit_now, spawn_without_signals};
 use crate::worker::{Attempt, Worker, give_up_if_importing};
 
-/// A call that keeps Python's lock cannot be paused. It fails after this long, and its thread stops if it is still running.
+/// A call that keeps Python's lock cannot be paused. After this long a connect goes on with a `Relay`, if it can.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
+/// Any other fails after this long.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A run that is ended at an effect waits this long to be killed, as a process that exits is retried.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
@@ -53,12 +56,13 @@ pub fn is_confined() -> bool {
 }
 
 /// Before any of the program's code runs. An error says why none may.
-pub fn confine(py: Python<'_>, profile: &Profile, node: &str) -> Result<(), String> {
+pub fn confine(py: Python<'_>, profile: &Profile, code: &bytes::Bytes, node: &str) -> Result<(), String> {
     let Some(run) = profile.confined else { return Ok(()) };
     let (task, jobs, allowed, launched) = Default::default();
     let confinement = Mutex::new(Confinement { run, namer: None, own_actors: Vec::new() });
     CONFINED.get_or_init(|| Confined { confinement, task, jobs, allowed, launched });
     Flag::Confined.set(true);
+    crate::bundle::unpack(&crate::bundle::split(code).0);
     let confine = || -> PyResult<()> {
         py.import("sys")?.setattr("dont_write_bytecode", true)?;
         // Either would keep Python's lock until the command has started.
@@ -117,19 +121,49 @@ pub fn first_stop(offer: &Offer) -> Option<(Option<StepId>, Reason)> {
     (is_confined() && is_top).then_some((None, Reason::Entry))
 }
 
+/// How far the call of an effect has come.
+enum Held {
+    /// Its judge waits for Python's lock.
+    Unjudged(Effect),
+    Judged(Effect),
+    Relayed(Relay),
+    Over,
+}
+
 fn take_effect(effect: Effect) {
     let (what, thread) = (effect.what.clone(), effect.thread);
-    let shared = Arc::new((Mutex::new(Some(effect)), AtomicBool::new(false)));
-    let watched = shared.clone();
+    let held = Arc::new(Mutex::new(Held::Unjudged(effect)));
+    let (watched, told) = (held.clone(), what.clone());
     // Without a thread the effect is dropped, and so refused.
     _ = spawn_without_signals(move || {
-        let is_allowed = judge(&what, thread, &shared.1);
-        shared.0.lock().take().into_iter().filter(|_| is_allowed).for_each(Effect::allow);
+        let is_open = || {
+            let held = &mut *held.lock();
+            *held = match std::mem::replace(held, Held::Over) {
+                Held::Unjudged(effect) => Held::Judged(effect),
+                other => other,
+            };
+            !matches!(held, Held::Over)
+        };
+        let is_allowed = judge(&what, thread, &is_open);
+        let call = std::mem::replace(&mut *held.lock(), Held::Over);
+        match call {
+            Held::Unjudged(effect) | Held::Judged(effect) if is_allowed => effect.allow(),
+            Held::Relayed(relay) if is_allowed => _ = relay.run(),
+            _ => {}
+        }
     });
     _ = spawn_without_signals(move || {
-        sleep(LOCK_PATIENCE);
-        if let Some(effect) = watched.0.lock().take_if(|_| !watched.1.load(SeqCst)) {
-            tell_of_refusal(&effect.what, "its caller keeps Python's lock");
+        sleep(RELAY_AFTER);
+        let mut held = watched.lock();
+        if let Held::Unjudged(effect) = &mut *held
+            && let Some(relay) = Relay::for_effect(effect)
+        {
+            *held = Held::Relayed(relay);
+        }
+        MutexGuard::unlocked(&mut held, || sleep(LOCK_PATIENCE - RELAY_AFTER));
+        if matches!(*held, Held::Unjudged(_)) {
+            tell_of_refusal(&told, "its caller keeps Python's lock");
+            *held = Held::Over;
         }
     });
 }
@@ -146,8 +180,8 @@ fn tell_of_refusal(what: &str, why: &str) {
     }
 }
 
-/// Whether an effect may happen. Call it without Python's lock: it sets `has_had_lock` once it has got that.
-fn judge(what: &str, thread: i32, has_had_lock: &AtomicBool) -> bool {
+/// Whether an effect may happen. Call it without Python's lock. Once it has that, `is_open` says whether the call still waits.
+fn judge(what: &str, thread: i32, is_open: &dyn Fn() -> bool) -> bool {
     let Some(confined) = CONFINED.get() else { return false };
     give_up_if_importing();
     let (attempt, session) = confined.task.lock().clone();
@@ -166,10 +200,12 @@ fn judge(what: &str, thread: i32, has_had_lock: &AtomicBool) -> bool {
             return true;
         }
         let stop = |py: Python<'_>| {
-            has_had_lock.store(true, SeqCst);
-            session.map(|session| tracer::stop_at_effect(py, ticket, session, thread, what))
+            let stop = |session| tracer::stop_at_effect(py, ticket, session, thread, what);
+            is_open().then(|| session.map_or(EffectStop::NoSession, stop))
         };
-        let verdict = match hopstep_discreet::attach(stop).flatten().unwrap_or(EffectStop::NoSession) {
+        // A stop would offer to allow a call that has failed.
+        let Some(stop) = hopstep_discreet::attach(stop).unwrap_or(Some(EffectStop::NoSession)) else { break };
+        let verdict = match stop {
             EffectStop::Made(verdict) => verdict.recv().unwrap_or(Verdict::End),
             EffectStop::NoSession => Verdict::End,
             EffectStop::NoPlace => {
@@ -203,7 +239,7 @@ fn ask(py: Python<'_>, what: &str) -> PyResult<()> {
 /// Raises unless the calling thread's effect is allowed.
 fn require(py: Python<'_>, what: &str) -> PyResult<()> {
     let thread = rustix::thread::gettid().as_raw_pid();
-    if py.detach(|| judge(what, thread, &AtomicBool::new(true))) {
+    if py.detach(|| judge(what, thread, &|| true)) {
         return Ok(());
     }
     py.check_signals()?;

@@ -317,6 +317,7 @@ fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyRes
             tracer::watch(offer.ticket, catches, function, &known_as(function))?
         }
         Some(OfferDebug::Marked { session, stop }) => {
+            crate::bundle::installed_bundle().inspect(|it| it.get().unpack_data(function.py()));
             if let Some(replay) = tape::replay::get() {
                 replay.enter(offer, &known_as(function));
                 return Ok(());

@@ -234,7 +234,7 @@ impl SessionHandle {
         let filter = filter.map_err(|why| pyo3::exceptions::PyValueError::new_err(why.to_string()))?;
         let jobs =
             py.detach(|| self.0.session.find_jobs(&filter, finished)).map_err(|error| raise(py, error))?;
-        Ok(jobs.into_iter().map(Into::into).collect())
+        warned(py, jobs, "")
     }
 
     fn tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {
@@ -249,17 +249,13 @@ impl SessionHandle {
 
     fn finished_jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {
         let jobs = py.detach(|| self.0.session.finished_jobs()).map_err(|error| raise(py, error))?;
-        Ok(jobs.into_iter().map(Into::into).collect())
+        warned(py, jobs, "")
     }
 
     fn all_tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {
         let job = parse(job)?;
         let tree = py.detach(|| self.0.session.all_tasks(job)).map_err(|error| raise(py, error))?;
-        if let Some(missing) = tree.missing {
-            let kind = py.get_type::<pyo3::exceptions::PyRuntimeWarning>();
-            py.import("warnings")?.call_method1("warn", (format!("job {job}: {missing}"), kind, 2))?;
-        }
-        Ok(tree.tasks.into_iter().map(Into::into).collect())
+        warned(py, tree, &format!("job {job}: "))
     }
 
     fn sessions(&self, py: Python<'_>) -> PyResult<Vec<SessionRecord>> {
@@ -270,4 +266,12 @@ impl SessionHandle {
         let id = parse(id)?;
         self.0.call(py, |session| session.release(id))
     }
+}
+
+fn warned(py: Python<'_>, tree: hopstep_session::Tree, subject: &str) -> PyResult<Vec<TaskRecord>> {
+    if let Some(missing) = tree.missing {
+        let kind = py.get_type::<pyo3::exceptions::PyRuntimeWarning>();
+        py.import("warnings")?.call_method1("warn", (format!("{subject}{missing}"), kind, 2))?;
+    }
+    Ok(tree.tasks.into_iter().map(Into::into).collect())
 }

@@ -130,7 +130,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let id = unsafe { libc::pthread_self() };
     let main = (!profile.is_shared).then(|| MainThread { sleeper: Inbox::new(), id });
     #[cfg(feature = "debugger")]
-    let confined = crate::debug::confined::confine(py, &profile, &node);
+    let confined = crate::debug::confined::confine(py, &profile, &code.bytes, &node);
     #[cfg(not(feature = "debugger"))]
     let confined = profile.confined.map_or(Ok(()), |_| Err(format!("node {node} has no debugger")));
     let (files, state) = bundle::split(&code.bytes);

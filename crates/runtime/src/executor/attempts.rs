@@ -485,7 +485,11 @@ pub fn send_verdict(
 }
 
 pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
-    let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
+    let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else {
+        return if why == Abort::Abandoned {
+            rt.tapes.note_discarded(task, rt.now)
+        };
+    };
     if !agent::defers_abort(rt, ticket, why) && (why == Abort::Cancelled || !start_ups::lets_load(rt, ticket))
     {
         if why == Abort::Cancelled && confined::ends_by_cancel(rt, ticket) {

@@ -4,7 +4,7 @@ use hopstep_protocol::survey::Answer;
 use hopstep_protocol::tapes::{Found, Recording, Row, Tape, Wanted, is_among};
 use hopstep_protocol::{AUDIT, Identity, Outcome};
 
-use super::store::{Kept, Shelf};
+use super::store::{Kept, Sequel, Shelf};
 use crate::failures::error_in;
 use crate::survey::permits;
 use crate::{Host, Runtime};
@@ -24,6 +24,7 @@ pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: &Wanted)
     let sieve = if let Wanted::Matching(filter) = wanted { Some(filter.sieve()) } else { None };
     let may_pass = |kept: &Kept| sieve.as_ref().is_some_and(|sieve| sieve(kept.job, kept.task, kept.labels));
     let is_wanted = |kept: &&Kept| match *wanted {
+        _ if kept.sequel == Sequel::Discarded => false,
         // A copy has its original's call and labels, and would be taken for it.
         _ if is_of_jobs && kept.spec.call.options.confined_run().is_some() => false,
         Wanted::Finished => kept.task == kept.job.0,
@@ -53,7 +54,9 @@ pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: &Wanted)
         matching.dedup_by_key(|(_, kept)| kept.job);
     }
     let lost = rt.tapes.lost.iter().map(|(name, at)| (name.clone(), rt.now - *at)).collect();
-    let mut found = Found { lost, ..Found::default() };
+    let retried = matching.iter().filter(|(_, kept)| kept.sequel == Sequel::Retried).take(MAX_ROWS);
+    let retried = retried.map(|(_, kept)| (kept.task, kept.attempt)).collect();
+    let mut found = Found { lost, retried, ..Found::default() };
     let mut readable = if matches!(wanted, Wanted::Parents(_)) { 0 } else { MAX_READ_BYTES };
     let mut row = |shelf, kept| row(rt, shelf, kept, &mut readable);
     if let Wanted::Task(_) | Wanted::Job(_) = wanted {
@@ -64,6 +67,10 @@ pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: &Wanted)
             .into_iter()
             .for_each(|(shelf, kept)| add(&mut found.recording, shelf, kept, row(shelf, kept)));
     } else {
+        let is_anothers = |(_, kept): &(_, &Kept)| kept.spec.call.options.tenant.user != asker.user;
+        if !matches!(wanted, Wanted::Parents(_)) && matching.iter().any(is_anothers) {
+            tracing::info!(target: AUDIT, "{:?} lists other users' records: {wanted:?}", asker.user);
+        }
         matching.sort_by_key(|(_, kept)| rt.now - kept.ended);
         found.omitted = matching.len().saturating_sub(most) as u64;
         found.rows = matching.into_iter().take(most).map(|(shelf, kept)| row(shelf, kept)).collect();

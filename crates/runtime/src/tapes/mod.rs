@@ -11,9 +11,9 @@ pub(crate) use answers::answer;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::tapes::{Take, Taped, Taping};
 use hopstep_protocol::wire::SHARED_BYTES;
-use hopstep_protocol::{Member, ObjectId, Outcome, Payload, Ticket};
+use hopstep_protocol::{Failure, Member, ObjectId, Outcome, Payload, TaskId, Ticket};
 use rustc_hash::FxHashMap;
-use store::{KEPT_FOR, Kept, Store};
+use store::{KEPT_FOR, Kept, Sequel, Store};
 
 use crate::agent::{DebugAttempt, Records};
 use crate::executor::{Attempt, outcomes_of};
@@ -24,6 +24,8 @@ const MOST_BYTES: u64 = 256 << 20;
 /// A small node gives them one part in this many of its memory.
 const SHARE_OF_MEMORY: u64 = 16;
 const EXPIRE_EVERY: Duration = Duration::from_secs(60);
+/// An owner's word crosses a verdict, so only so many of a user's latest tapes are searched for it.
+const MOST_CROSSED: usize = 1024;
 
 #[derive(Default)]
 pub struct Tapes {
@@ -47,6 +49,18 @@ impl Tapes {
     #[inline]
     pub fn concern<A: Records>(&self, attempt: &Attempt<A>) -> bool {
         is_recorded(attempt) | !self.begun.is_empty()
+    }
+
+    /// The task's owner has abandoned an attempt here, which had ended meanwhile.
+    pub fn note_discarded(&mut self, task: TaskId, now: Duration) {
+        for shelf in self.store.shelves.values_mut() {
+            let latest = shelf.tapes.iter_mut().rev().take(MOST_CROSSED);
+            if let Some(kept) =
+                latest.take_while(|it| now - it.ended < EXPIRE_EVERY).find(|it| it.task == task)
+            {
+                kept.sequel = Sequel::Discarded;
+            }
+        }
     }
 
     pub fn note_member(&mut self, member: &Member, now: Duration) {
@@ -118,13 +132,24 @@ pub(crate) fn keep(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<
     let mut values = Vec::with_capacity(call.deps.len() + outcomes.len());
     values.extend(deps.chain(own).map(|(id, value)| match value {
         Outcome::Value(Payload { bytes, refs }) if bytes.len() >= SHARED_BYTES => {
+            if id == call.task.result(0) && value.size() <= budget / 2 {
+                store.renew(user, id, value);
+            }
             lacks_value = lacks_value || !store.hold(user, id, value, budget);
             large.extend((!lacks_value).then_some(id));
             Outcome::Value(Payload { bytes: Default::default(), refs: refs.clone() })
         }
         small => small.clone(),
     }));
+    let can_retry = match verdict {
+        Some(Verdict::Failed(it, _)) => {
+            matches!(it, Failure::TimedOut | Failure::Crashed | Failure::OutOfMemory)
+        }
+        _ => matches!(verdict, Some(Verdict::Raised { retry: true, .. })),
+    };
+    let is_retried = can_retry && attempt.number <= call.options.max_retries;
     let mut kept = Kept {
+        sequel: if is_retried { Sequel::Retried } else { Sequel::Final },
         task: call.task,
         job: attempt.spec.job,
         returns: call.options.returns,

@@ -34,6 +34,16 @@ pub struct Kept {
     /// The large values that it has a share in.
     pub large: Vec<ObjectId>,
     pub is_whole: bool,
+    pub sequel: Sequel,
+}
+
+/// What has become of an attempt's verdict, as far as its node knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sequel {
+    Final,
+    Retried,
+    /// Its owner had given it up, as another attempt answered first.
+    Discarded,
 }
 
 impl Kept {
@@ -121,6 +131,16 @@ impl Store {
         fits
     }
 
+    /// A saved job's id can come again, and only its latest tape is shown.
+    pub fn renew(&mut self, user: &SmolStr, id: ObjectId, value: &Outcome) {
+        self.change(user, |shelf| {
+            if let Some((old, _)) = shelf.values.get_mut(&id) {
+                shelf.bytes = shelf.bytes - old.size() + value.size();
+                old.clone_from(value);
+            }
+        });
+    }
+
     pub fn release(&mut self, user: &SmolStr, large: &[ObjectId]) {
         self.change(user, |shelf| shelf.release(large));
     }
@@ -194,6 +214,7 @@ mod tests {
             values,
             large,
             is_whole: true,
+            sequel: Sequel::Final,
         };
         let blob = Blob { id: code, functions: Vec::new(), bytes: payload(100).bytes };
         store.keep(&user.into(), kept, [&blob; 2], BUDGET);

@@ -80,7 +80,9 @@ impl Engine {
         if let (Reason::Raised(error), None, None) = (&from.reason, top_of, &from.past) {
             self.copies.endings.insert(of, Ending { words: format!("raised {error}"), pickle: None });
         }
-        let copy = Arc::new(Copy { of, function: from.task_function.clone(), is_caught: false });
+        let is_kept =
+            from.past.as_ref().map(|it| it.is_kept).or(top_of.map(|it| it.is_kept)).unwrap_or(false);
+        let copy = Arc::new(Copy { of, function: from.task_function.clone(), is_caught: false, is_kept });
         let order = Order { copy, call: None, code, step: Some(step) };
         if from.past.is_some() {
             return self.order_copy(order);
@@ -115,7 +117,7 @@ impl Engine {
                 self.catches.note_seen(catch);
                 let tally = self.count_against_catch(catch);
                 let detail = format!("catch {catch} copied {function} (task {of}), which runs on{tally}");
-                let copy = Arc::new(Copy { of, function, is_caught: true });
+                let copy = Arc::new(Copy { of, function, is_caught: true, is_kept: false });
                 self.order_copy(Order { copy, call: Some(call), code: None, step: None });
                 self.event(EventKind::Caught, Some(of), None, detail);
                 self.push_catches_if_changed();
@@ -218,7 +220,7 @@ mod tests {
     }
 
     fn order(of: TaskId) -> Order {
-        let copy = Arc::new(Copy { of, function: "book".into(), is_caught: true });
+        let copy = Arc::new(Copy { of, function: "book".into(), is_caught: true, is_kept: false });
         Order { copy, call: None, code: None, step: None }
     }
 

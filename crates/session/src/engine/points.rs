@@ -267,6 +267,11 @@ impl Engine {
                 self.event(EventKind::BreakpointsDropped, task, node, why);
             }
             Remark::Holds(stop, held) => self.stops.locks.note(who.at, stop, held),
+            Remark::Differs(how) => {
+                if let Some(past) = self.stops.pasts.get(&hopstep_protocol::JobId(who.task)).cloned() {
+                    self.note_difference(&past, how);
+                }
+            }
             Remark::Released(why) => self.event(EventKind::SharedActor, task, node, why),
             Remark::CannotStop(why) => {
                 let news = (self.points.last_id, why.clone());

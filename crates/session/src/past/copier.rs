@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use hopstep_client::replay::{Prober, Replay, changes, ending_of, mend_by};
+use hopstep_client::replay::{Prober, Replay, changes, ending_of, mend_by, only_outcome};
 use hopstep_protocol::debug::{Ending, StepId};
 use hopstep_protocol::survey::{FailedCall, Question, Survey};
-use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
+use hopstep_protocol::worker::{FromWorker, Waiting};
 use hopstep_protocol::{Call, Confinement, Failure, JobId, Options, Outcome, Role, TaskId, Tenant, Ticket};
 
 use super::connection::Connection;
@@ -28,6 +28,8 @@ pub struct Copy {
     pub function: String,
     /// A catch has made it, and not `rerun`.
     pub is_caught: bool,
+    /// The original is in a kept file.
+    pub is_kept: bool,
 }
 
 #[derive(Debug)]
@@ -78,8 +80,9 @@ fn probe(connection: &Connection, call: FailedCall) -> std::result::Result<Outco
 }
 
 fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) -> Result<String> {
-    let (connection, Copy { of, function, .. }) = (shared.connection()?, &*order.copy);
-    let mut call = order.call.take().map_or_else(|| recorded_call(shared, *of), |call| Ok(*call))?;
+    let (connection, Copy { of, function, is_kept, .. }) = (shared.connection()?, &*order.copy);
+    let mut call =
+        order.call.take().map_or_else(|| recorded_call(shared, *of, *is_kept), |call| Ok(*call))?;
     if let Some(folder) = &order.code {
         let prober = Prober { run: &mut |call| probe(&connection, call), is_confined: true };
         for notice in mend_by(prober, &mut call, folder).map_err(Error::Invalid)? {
@@ -101,21 +104,22 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
     });
     let (route, edits) = marking.ok_or(Error::Cancelled)?;
     *launched = Some(job);
-    let (blobs, others) = (replay.blobs.clone(), replay.call.results().skip(1));
-    let messages = blobs.iter().cloned().map(FromWorker::Define).chain(replay.messages(route, edits));
-    messages.chain(others.map(FromWorker::Release)).for_each(|message| connection.client.send(message));
+    let (blobs, results) = (replay.blobs.clone(), Vec::from_iter(replay.call.results()));
+    let messages = blobs.into_iter().map(FromWorker::Define).chain(replay.messages(route, edits));
+    messages.for_each(|message| connection.client.send(message));
 
-    let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, job.0.result(0), None));
-    let reply = connection.ask(get).map_err(Error::MachineLost)?;
-    let Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
+    let get = |id| connection.ask(|it| FromWorker::Get(Waiting::aside(Ticket::CLIENT, it, id, None)));
+    let outcomes =
+        results.iter().map(|id| get(*id).map(only_outcome)).collect::<std::result::Result<Vec<_>, _>>();
+    results[1..].iter().for_each(|id| connection.client.send(FromWorker::Release(*id)));
+    let outcomes = outcomes.map_err(Error::MachineLost)?;
     let Ending { words: ending, pickle } = match outcomes.first() {
         Some(Outcome::Failed(Failure::Cancelled, how)) => {
             kill(&connection, job);
             let why = how.find(", as ").map_or("", |at| &how[at..]);
             Ending { words: format!("was ended{why}"), pickle: None }
         }
-        None => unreachable!("a get of one ref was answered with none"),
-        Some(outcome) => ending_of(outcome),
+        _ => Ending::of_all(outcomes.iter().map(ending_of)),
     };
     if let Some(at) = ending.find("node ").filter(|_| ending.contains(Confinement::REFUSAL)) {
         return Err(Error::StopRefused(format!(
@@ -123,7 +127,11 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
             &ending[at..]
         )));
     }
-    let recorded = || Chosen::find(shared, of.result(0)).ok()?.result(of.result(0)).as_ref().map(ending_of);
+    let recorded = || {
+        let chosen = Chosen::find(shared, of.result(0), *is_kept).ok()?;
+        let all = (0..results.len() as u32).map_while(|index| chosen.result(of.result(index)));
+        Some(Ending::of_all(all.map(|it| ending_of(&it))))
+    };
     let before = shared.act(|state| state.engine.ending_of_original(*of)).or_else(recorded);
     let before = before.unwrap_or_else(|| Ending { words: "has no result yet".into(), pickle: None });
     // An object is shown only by its type, and a long value by its start.
@@ -137,8 +145,8 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
 }
 
 /// The values of refs inside its arguments come from the records of the tasks that made them.
-fn recorded_call(shared: &Arc<Shared>, task: TaskId) -> Result<FailedCall> {
-    let chosen = Chosen::find(shared, task.result(0))?;
+fn recorded_call(shared: &Arc<Shared>, task: TaskId, is_kept: bool) -> Result<FailedCall> {
+    let chosen = Chosen::find(shared, task.result(0), is_kept)?;
     let tape = chosen.tape();
     let (client, user) = (tape.row.job.client().map_or(0, |it| it.0), tape.row.user.clone());
     let tenant = Tenant { client, user, ..Tenant::default() };
@@ -148,7 +156,7 @@ fn recorded_call(shared: &Arc<Shared>, task: TaskId) -> Result<FailedCall> {
     let mut unvisited: Vec<_> =
         tape.args.refs.iter().chain(objects.iter().flat_map(|it| it.1.refs())).copied().collect();
     while let Some(id) = unvisited.pop() {
-        let made = || Chosen::find(shared, id).ok()?.result(id);
+        let made = || Chosen::find(shared, id, is_kept).ok()?.result(id);
         if let Some(value) = seen.insert(id).then(|| chosen.value_read(id).or_else(made)).flatten() {
             unvisited.extend(value.refs());
             objects.push((id, value));

@@ -40,12 +40,14 @@ pub enum Goal {
 pub struct Past {
     pub row: Row,
     pub parent: Option<hopstep_protocol::TaskId>,
+    /// It comes from a kept file.
+    pub(crate) is_kept: bool,
     /// The nearest first, each with the frames of its launch if the session has come through that.
     pub(crate) ancestors: Vec<(Row, Vec<Frame>)>,
     pub(crate) comparison: Comparison,
 }
 
-/// What another run, which nobody sees, has found.
+/// What this run has found so far, or another that nobody sees.
 #[derive(Debug, Default)]
 pub(crate) struct Comparison {
     verdict: Mutex<Option<Option<String>>>,
@@ -53,9 +55,15 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    fn conclude(&self, difference: Option<String>) {
-        *self.verdict.lock() = Some(difference);
+    /// Only the first difference counts. True if this is it.
+    pub fn conclude(&self, difference: Option<String>) -> bool {
+        let verdict = &mut *self.verdict.lock();
+        let is_first = !matches!(verdict, Some(Some(_)));
+        if is_first {
+            *verdict = Some(difference);
+        }
         self.is_known.notify_all();
+        is_first
     }
 }
 

@@ -26,9 +26,7 @@ use super::connection::Connection;
 use super::tree::{self, Parents, Tree};
 use super::{Comparison, Goal, Past};
 use crate::shared::Shared;
-use crate::{
-    Error, EventKind, Inspection, Options, Pending, Reply, Request, Result, Stop, StopKey, TaskInfo,
-};
+use crate::{Error, Inspection, Options, Pending, Reply, Request, Result, Stop, StopKey, TaskInfo};
 
 /// The unseen run may take this long, and three times as long as the task did.
 const COMPARED_WITHIN: Duration = Duration::from_secs(20);
@@ -40,7 +38,7 @@ pub(crate) struct Player {
     options: Options,
     /// Made when it is first needed. An error once the session has ended.
     connection: Mutex<Option<Result<Arc<Connection>>>>,
-    /// The files that have been opened. Their tapes come before the cluster's.
+    /// The files that have been opened. An id can come again, so they serve their own stops, and what the cluster lacks.
     files: Mutex<BTreeMap<JobId, Arc<Recording>>>,
 }
 
@@ -104,11 +102,12 @@ impl Shared {
         Ok(Search::new(move |survey| connection.survey(survey)))
     }
 
-    pub(crate) fn finished_jobs(self: &Arc<Self>) -> Result<Vec<TaskInfo>> {
-        let rows = self.search()?.rows(Wanted::Finished)?.0;
+    pub(crate) fn finished_jobs(self: &Arc<Self>) -> Result<Tree> {
+        let mut search = self.search()?;
+        let (rows, omitted) = search.rows(Wanted::Finished)?;
         let mut jobs: Vec<_> = rows.iter().map(|row| tree::task_info(row, None)).collect();
         jobs.sort_by_key(|job| Reverse(job.ended.as_ref().map(|it| it.ended)));
-        Ok(jobs)
+        Ok(Tree::of_jobs(jobs, omitted, search.lost_within(None)))
     }
 
     /// A job in which something that passes is still `running` has not ended, though some of its tasks have.
@@ -116,8 +115,9 @@ impl Shared {
         self: &Arc<Self>,
         filter: &crate::Filter,
         running: impl FnOnce() -> Result<Vec<TaskInfo>>,
-    ) -> Result<Vec<TaskInfo>> {
-        let mut rows = self.search()?.rows(Wanted::Matching(filter.clone()))?.0;
+    ) -> Result<Tree> {
+        let mut search = self.search()?;
+        let (mut rows, omitted) = search.rows(Wanted::Matching(filter.clone()))?;
         rows.sort_by_key(|row| (row.job, row.depth, row.ages[1]));
         rows.dedup_by_key(|row| row.job);
         if rows.iter().any(|row| row.task != row.job.0) {
@@ -125,14 +125,34 @@ impl Shared {
             rows.retain(|row| row.task == row.job.0 || !running.contains(&row.job));
         }
         rows.sort_by_key(|row| row.ages[1]);
-        Ok(rows.iter().map(|row| tree::task_info(row, None)).collect())
+        let jobs = rows.iter().map(|row| tree::task_info(row, None)).collect();
+        Ok(Tree::of_jobs(jobs, omitted, search.lost_within(None)))
+    }
+
+    /// What `of_cluster` gives, unless the engineer is in a kept file of this job, or only such a file has it.
+    fn or_of_file<T>(
+        self: &Arc<Self>,
+        job: JobId,
+        of_cluster: impl FnOnce() -> Result<T>,
+        of_file: impl FnOnce(Arc<Recording>) -> T,
+    ) -> Result<T> {
+        let is_in_it =
+            |stop: &Arc<Stop>| stop.past.as_ref().is_some_and(|it| it.is_kept && it.row.job == job);
+        match self.player.in_file(job.0.result(0)) {
+            Some((file, _)) if self.act(|state| state.engine.stops().iter().any(is_in_it)) => {
+                Ok(of_file(file))
+            }
+            Some((file, _)) => Ok(of_cluster().unwrap_or_else(|_| of_file(file))),
+            None => of_cluster(),
+        }
+    }
+
+    pub(crate) fn all_tasks(self: &Arc<Self>, job: JobId, live: Pending<Vec<TaskInfo>>) -> Result<Tree> {
+        self.or_of_file(job, || self.tasks_in_cluster(job, live), |file| Tree::of_file(&file))
     }
 
     /// `live` comes first, so that a task which ends meanwhile is in one list or the other.
-    pub(crate) fn all_tasks(self: &Arc<Self>, job: JobId, mut live: Pending<Vec<TaskInfo>>) -> Result<Tree> {
-        if let Some((file, _)) = self.player.in_file(job.0.result(0)) {
-            return Ok(Tree::of_file(&file));
-        }
+    fn tasks_in_cluster(self: &Arc<Self>, job: JobId, mut live: Pending<Vec<TaskInfo>>) -> Result<Tree> {
         // A silent node holds up both questions, which then wait together.
         let early = live.poll(Duration::from_secs(1));
         let mut search = self.search()?;
@@ -153,10 +173,7 @@ impl Shared {
     }
 
     pub(crate) fn keep(self: &Arc<Self>, job: JobId, path: &Path) -> Result<Option<String>> {
-        let recording = match self.player.in_file(job.0.result(0)) {
-            Some((file, _)) => file,
-            None => Arc::new(self.search()?.job(job)?),
-        };
+        let recording = self.or_of_file(job, || Ok(Arc::new(self.search()?.job(job)?)), |file| file)?;
         file::write(path, &recording)
             .map_err(|why| Error::Invalid(format!("cannot write {}: {why}", path.display())))?;
         Ok(recordings::gaps(&recording))
@@ -180,12 +197,15 @@ impl Shared {
             return Ok(id);
         }
         let name = expression.replace(' ', "").replace('"', "'");
-        let given = look(Inspection::Given)?.into_iter().find(|it| it.name == name);
-        if let Some(id) = given.and_then(|it| it.object) {
+        let all_given = look(Inspection::Given)?;
+        let given = |name: &str| all_given.iter().find(|it| it.name == name)?.object;
+        if let Some(id) = given(&name) {
             return Ok(id);
         }
         let reads = look(Inspection::Reads(expression.to_owned().into()))?;
         match reads.iter().filter_map(|it| it.object).collect::<Vec<_>>()[..] {
+            // Its value has most likely been computed from that one.
+            [] if let Some(id) = given(&format!("first {name}")) => Ok(id),
             [] => Err(Error::Invalid(format!(
                 "{expression} is not a ref, nor a parameter that a recorded task was given as one, \
                  nor a value as a get returned it while the task was debugged"
@@ -241,10 +261,22 @@ pub(super) struct Chosen {
 }
 
 impl Chosen {
-    pub fn find(shared: &Arc<Shared>, id: ObjectId) -> Result<Self> {
-        if let Some((recording, index)) = shared.player.in_file(id) {
-            return Ok(Self { launchers: tree::rows_of(&recording), recording, index, node: None });
+    /// `is_kept` says that the question comes from a kept file.
+    pub fn find(shared: &Arc<Shared>, id: ObjectId, is_kept: bool) -> Result<Self> {
+        let kept = shared.player.in_file(id);
+        let kept = kept.map(|(recording, index)| Self {
+            launchers: tree::rows_of(&recording),
+            recording,
+            index,
+            node: None,
+        });
+        match kept {
+            Some(kept) if is_kept => Ok(kept),
+            kept => Self::in_cluster(shared, id).or_else(|error| kept.ok_or(error)),
         }
+    }
+
+    fn in_cluster(shared: &Arc<Shared>, id: ObjectId) -> Result<Self> {
         let mut search = shared.search()?;
         let row = search.maker(id)?;
         let recording = Arc::new(search.tape(&row)?);
@@ -339,7 +371,11 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
             None => return Err(Error::Invalid("no task that has a record launched this one".into())),
         },
     };
-    let chosen = Chosen::find(shared, id)?;
+    let is_kept = match goal {
+        Goal::Open(name) => name.parse::<TaskId>().is_err(),
+        _ => from.and_then(|stop| stop.past.as_ref()).is_some_and(|past| past.is_kept),
+    };
+    let chosen = Chosen::find(shared, id, is_kept)?;
     let (tape, connection) = (chosen.tape(), shared.connection()?);
     if !tape.is_whole {
         let Row { function, task, .. } = &tape.row;
@@ -358,7 +394,13 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
     let ancestors = chosen.ancestors(&parents).into_iter();
     let ancestors = ancestors.map(|row| (row.clone(), frames_of(row).unwrap_or_default())).collect();
     let (row, parent) = (tape.row.clone(), parents.of(&tape.row));
-    let past = Arc::new(Past { row, parent, ancestors, comparison: Comparison::default() });
+    let past = Arc::new(Past {
+        row,
+        parent,
+        is_kept: chosen.node.is_none(),
+        ancestors,
+        comparison: Comparison::default(),
+    });
 
     let [seen, unseen] = [(); 2].map(|()| connection.mint.lock().task(1));
     let marking = shared.act(|state| {
@@ -370,16 +412,18 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
     let runs = Runs { connection: &connection, chosen: &chosen, marking };
     thread::scope(|scope| {
         scope.spawn(|| {
-            let difference = runs.compare(unseen);
-            if let Some(how) = &difference {
-                let detail = format!("the run of {past} differs from its record: {how}");
-                shared.act(|state| state.engine.tell_of_run(&past, EventKind::Differs, detail));
+            if let Some(how) = runs.compare(unseen) {
+                shared.act(|state| state.engine.note_difference(&past, how));
             }
-            past.comparison.conclude(difference);
+            past.comparison.conclude(None);
         });
         let error = match runs.run(seen, Some((step, halt)), None) {
             Ok(None) => Error::TaskFinished(format!("the run of {past} has ended with no line to stop on")),
-            Ok(Some(how)) => Error::TaskFinished(format!("the run of {past} has ended early: {how}")),
+            Ok(Some(how)) => {
+                let error = Error::TaskFinished(format!("the run of {past} has ended early: {how}"));
+                shared.act(|state| state.engine.note_difference(&past, how));
+                error
+            }
             Err(error) => error,
         };
         shared.act(|state| state.engine.end_run(step, JobId(seen), error));

@@ -52,6 +52,18 @@ impl Tree {
         Self { tasks, missing }
     }
 
+    /// A list of recorded jobs. `lost` names the machines whose records it lacks.
+    pub(super) fn of_jobs(tasks: Vec<TaskInfo>, omitted: u64, lost: Option<String>) -> Self {
+        let older = (omitted > 0).then(|| format!("the list lacks {omitted} older jobs"));
+        let lost = lost.map(|it| {
+            format!("machine {it} is silent or has lost its records, so a job may be missing, or be shown by another of its tasks")
+        });
+        Self {
+            tasks,
+            missing: [older, lost].into_iter().flatten().reduce(|one, other| one + ", and " + &other),
+        }
+    }
+
     pub(super) fn of_file(recording: &Recording) -> Self {
         let tree = Self::of(&rows_of(recording), Vec::new(), |_| None);
         Self { missing: tree.missing.map(|it| it + " or were lost"), ..tree }

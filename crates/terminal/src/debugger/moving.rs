@@ -100,6 +100,8 @@ impl Debugger {
                 match self.others.next() {
                     Some(stop) => self.go_to(stop),
                     None if self.script == ScriptState::None => {
+                        // The word of the last run's end may still be on its way.
+                        while self.pump(super::TICK) {}
                         self.screen.show("There is nothing to wait for.")
                     }
                     None => {}

@@ -73,7 +73,8 @@ impl Debugger {
     }
 
     pub(super) fn list_finished(&self) -> Result<()> {
-        self.screen.show(listing::finished_jobs(&self.session.finished_jobs()?, false));
+        let jobs = self.session.finished_jobs()?;
+        self.screen.show(listing::warned(listing::finished_jobs(&jobs.tasks, false), &jobs.missing));
         Ok(())
     }
 }

@@ -34,6 +34,11 @@ fn lock(descriptor: RawFd) -> Option<String> {
     let is_exclusive =
         info.lines().filter(|it| it.starts_with("lock:")).map(|it| it.contains(" WRITE ")).max()?;
     let file = fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+    // A worker holds its copy of the client's files by a lock, for which nobody waits.
+    let cache = std::env::var_os("HOPSTEP_FILES").and_then(|it| fs::canonicalize(it).ok());
+    if cache.is_some_and(|it| file.parent() == Some(&it.join("bundles"))) {
+        return None;
+    }
     Some(format!("a {} lock on {}", if is_exclusive { "write" } else { "read" }, file.display()))
 }
 

@@ -40,7 +40,7 @@ function jobsView() {
     const draw = () => element.replaceChildren(tag("div", table(jobs.filter(fits), columns)));
     filter.addEventListener("input", draw);
     draw();
-    return [element, actors.length > 0 && tag("p.faint", "Actors have ", link(["actors"], "a page of their own"), ".")];
+    return [element, gaps(answer), actors.length > 0 && tag("p.faint", "Actors have ", link(["actors"], "a page of their own"), ".")];
   };
   return [
     tag("h1", "Jobs"),

@@ -47,8 +47,9 @@ function table(rows, columns) {
   ];
 }
 
-function gaps({ silent_nodes, omitted, hidden }) {
+function gaps({ silent_nodes = [], omitted, hidden, missing }) {
   return [
+    missing && tag("p.problem", `Warning: ${missing}.`),
     silent_nodes.length > 0 && tag("p.problem", `No answer from ${silent_nodes.join(", ")}.`),
     omitted > 0 && tag("p.faint", `${count(omitted)} more did not fit.`),
     hidden > 0 && tag("p.faint", `${count(hidden)} of other users need the oncall role.`),

@@ -9,7 +9,10 @@ function termsOf(text) {
 
 function searchView(...terms) {
   const subject = JSON.stringify(terms);
-  const jobs = async (view, columns) => table((await ask(view, subject)).jobs, columns);
+  const jobs = async (view, columns) => {
+    const answer = await ask(view, subject);
+    return [table(answer.jobs, columns), gaps(answer)];
+  };
   const failures = async () => {
     const answer = await ask("failed", subject);
     const columns = { ...JOB_COLUMNS, When: (it) => clock(it.time), Error: (it) => it.error };

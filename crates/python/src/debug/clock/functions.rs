@@ -102,7 +102,9 @@ unsafe extern "C-unwind" fn sleep<const N: usize>(
     let may_be_timeout =
         |ticket| is_own_thread() || polls::has_just_polled(ticket) || Python::attach(threads::waits_once);
     threads::catch_up(false);
-    let paced = ticket().filter(|ticket| is_timed(*ticket) && may_be_timeout(*ticket));
+    // A run from a tape skips its sleeps.
+    let is_live = crate::debug::tape::replay::get().is_none();
+    let paced = ticket().filter(|ticket| is_live && is_timed(*ticket) && may_be_timeout(*ticket));
     let paced = paced.and_then(|ticket| {
         Python::attach(|py| {
             // SAFETY: the argument outlives the call.

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use hopstep_protocol::actors::{ActorReply, ActorRequest, Sought};
 use hopstep_protocol::tapes::{Entry, Kind, MAX_SCRIPT_BYTES, Take, Taped, key, key_of_refs};
 use hopstep_protocol::wire::{self, SHARED_BYTES};
 use hopstep_protocol::worker::{Ending, FromWorker, Reply};
@@ -36,10 +37,17 @@ fn key_of_request(message: &FromWorker) -> Option<(u64, &[ObjectId])> {
         FromWorker::Wait { waiting, .. } => (Kind::Wait, &waiting.objects[..]),
         FromWorker::Submit { .. } => (Kind::Submit, &[][..]),
         FromWorker::Nodes(_) => (Kind::Nodes, &[][..]),
-        FromWorker::Actors(asked)
-            if matches!(**asked, hopstep_protocol::actors::ActorRequest::Resources { .. }) =>
-        {
+        FromWorker::Actors(asked) if matches!(**asked, ActorRequest::Resources { .. }) => {
             (Kind::Resources, &[][..])
+        }
+        FromWorker::Actors(asked) if let ActorRequest::Find { sought, .. } = &**asked => {
+            // The default namespace is a client's id, and a run from the tape has another client.
+            let word = match sought {
+                Sought::Named(name) => xxhash_rust::xxh3::xxh3_64(name.name.as_bytes()),
+                Sought::Detached(actor) => actor.serial,
+                Sought::Own => 0,
+            };
+            return Some((key(Kind::Actor, [word]), &[]));
         }
         _ => return None,
     };
@@ -152,7 +160,9 @@ impl Tape {
 
     #[inline(never)]
     pub fn note_launch(&self, py: Python<'_>, function: &str, call: &Call) -> PyResult<()> {
-        self.written.lock().launches += u32::from(JobId(call.task).client().is_some());
+        // Saved jobs and actors' calls have no place in the job's tree.
+        let is_child = JobId(call.task).client().is_some() && call.options.actor().is_none();
+        self.written.lock().launches += u32::from(is_child);
         self.note_made(call.task, function, &call.args.bytes, &call.deps);
         replay::get().map_or(Ok(()), |replay| replay.reach_launch(py, call.task))
     }
@@ -210,7 +220,8 @@ impl Tape {
             (Reply::SavedAs(job), _) => Entry::Id(job.0),
             (Reply::Nodes(names), _) => Entry::Nodes(names[..].into()),
             (Reply::Actors(answer), _) => match &**answer {
-                hopstep_protocol::actors::ActorReply::Nodes(nodes) => Entry::Resources(nodes.clone()),
+                ActorReply::Nodes(nodes) => Entry::Resources(nodes.clone()),
+                ActorReply::Handle(found) => Entry::Actor(found.clone()),
                 _ => return Ok(reply),
             },
             _ => return Ok(reply),

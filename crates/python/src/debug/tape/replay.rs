@@ -6,17 +6,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest};
-use hopstep_protocol::debug::{FromTracer, OfferDebug, Progress, Reason, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, OfferDebug, Progress, Reason, Remark, StepError, StepId};
 use hopstep_protocol::survey::Question;
 use hopstep_protocol::tapes::{Entry, Halt, Playback, Row, Taping};
 use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply};
-use hopstep_protocol::{Mint, ObjectId, Outcome, Payload, TaskId, wire};
+use hopstep_protocol::{Mint, ObjectId, Outcome, Payload, TaskId, Ticket, wire};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{Kind, key_of_refs, key_of_request};
+use crate::link::Link;
 use crate::worker::Attempt;
 
 const WIDTH: usize = 120;
@@ -29,6 +30,7 @@ static REPLAY: OnceLock<Replay> = OnceLock::new();
 
 pub struct Replay {
     pub row: Row,
+    ticket: Ticket,
     outcomes: Vec<Outcome>,
     large: BTreeMap<ObjectId, Outcome>,
     stop: Option<(StepId, Halt)>,
@@ -59,7 +61,15 @@ pub fn prepare(offer: &mut Offer, attempt: &Attempt) -> PyResult<()> {
         entries.entry(key).or_default().push_back((place, entry));
     }
     let (entries, difference) = (Mutex::new(entries), OnceLock::new());
-    let replay = Replay { row: tape.row, outcomes: tape.outcomes, large: values, stop, entries, difference };
+    let replay = Replay {
+        row: tape.row,
+        ticket: offer.ticket,
+        outcomes: tape.outcomes,
+        large: values,
+        stop,
+        entries,
+        difference,
+    };
 
     let call = &mut Arc::make_mut(&mut offer.spec).call;
     (call.args, call.options.returns) = (tape.args, tape.returns);
@@ -107,7 +117,7 @@ pub fn redirect(message: FromTracer) -> FromTracer {
 }
 
 impl Replay {
-    /// In place of `debug::enter`. Its clocks are the tape's, so no pause needs hiding.
+    /// In place of `debug::enter`. Its clocks are the tape's, but its threads' timeouts are real.
     pub fn enter(&self, offer: &Offer, function: &Bound<'_, PyAny>) {
         if let (Some(OfferDebug::Marked { session, .. }), Some((step, halt))) =
             (offer.debug.as_deref(), self.stop)
@@ -118,6 +128,10 @@ impl Replay {
                 Halt::Return => Reason::Back,
                 Halt::Launch(_) => Reason::Up,
             };
+            let _ = crate::debug::clock::arm(function.py());
+            if halt == Halt::Return {
+                hopstep_tracer::expect_return(function, may_be_result);
+            }
             hopstep_tracer::enter(offer.ticket, *session, Some((Some(step), reason)), function);
         }
     }
@@ -145,7 +159,11 @@ impl Replay {
 
     /// Only the first counts.
     pub fn differ(&self, how: String) {
-        let _ = self.difference.set(how);
+        // It goes ahead of the run's next stop.
+        if self.difference.set(how.clone()).is_ok() && self.stop.is_some() {
+            let remark = FromTracer::Remark { ticket: self.ticket, remark: Remark::Differs(how) };
+            Link::current().inspect(|link| link.send(FromWorker::Debug(Box::new(remark))));
+        }
     }
 
     fn whole<'a>(&'a self, id: ObjectId, value: &'a Outcome) -> &'a Outcome {
@@ -189,6 +207,7 @@ impl Replay {
             Some(Entry::Id(job)) => Reply::SavedAs(hopstep_protocol::JobId(job)),
             Some(Entry::Nodes(names)) => Reply::Nodes(names.into_owned()),
             Some(Entry::Resources(nodes)) => Reply::Actors(ActorReply::Nodes(nodes).into()),
+            Some(Entry::Actor(found)) => Reply::Actors(ActorReply::Handle(found).into()),
             _ => {
                 let what = refs.first().map_or("an answer".into(), |id| format!("ref {id}"));
                 return Err(self.refuse(py, &format!("it waits for {what}, which the task did not")));
@@ -252,6 +271,16 @@ impl Replay {
         }
         let bytes = wire::encode_one(&self.difference.get()).into();
         Ending::Returned([Payload { bytes, refs: Vec::new() }].into_iter().collect())
+    }
+}
+
+/// False if it is plain data, and not the task's one result.
+fn may_be_result(value: &Bound<'_, PyAny>) -> bool {
+    match (get().map(|it| &it.outcomes[..]), crate::pickling::_dump_plain(value)) {
+        (Some([Outcome::Value(result)]), Some(pickle)) if !result.bytes.is_empty() => {
+            is_same_value(pickle.as_bytes(), &result.bytes)
+        }
+        _ => true,
     }
 }
 

@@ -63,6 +63,13 @@ impl Engine {
         }
     }
 
+    pub(crate) fn note_difference(&mut self, past: &Past, how: String) {
+        let detail = format!("the run of {past} differs from its record: {how}");
+        if past.comparison.conclude(Some(how)) {
+            self.tell_of_run(past, EventKind::Differs, detail);
+        }
+    }
+
     pub(crate) fn tell_of_run(&mut self, past: &Past, kind: EventKind, detail: String) {
         self.event(kind, Some(past.row.task), Some(past.row.node.clone()), detail);
     }
