@@ -100,7 +100,6 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     expect(until((tmp_path / "booked").exists, 10), True)
 
 
-@known("a retry counts as a launch of the old job's client, which has yet to hear of the cancel")
 def test_a_job_can_be_retried_after_a_cancel_of_its_frozen_client(make_cluster, write_script):
     cluster = make_cluster(1)
     source = """

@@ -148,7 +148,6 @@ def test_a_raisers_unread_children_are_no_part_of_a_saved_result(make_cluster, t
     expect(got, "KeyError")
 
 
-@known("the job has its result and the node is evicted, and only the command reports the doubt")
 def test_a_second_cancel_does_not_deny_an_attempt_on_a_frozen_node(make_cluster, tmp_path):
     cluster = make_cluster(4, 1, node="n0")
     job = hopstep.submit(hopstep.remote(node="n3")(charge), tmp_path)
@@ -161,7 +160,6 @@ def test_a_second_cancel_does_not_deny_an_attempt_on_a_frozen_node(make_cluster,
         note(tmp_path / "answered")
 
 
-@known("the store keeps a name's former size, but not its former resources")
 def test_a_saved_jobs_child_waits_for_a_resource_whichever_node_launches_it(tmp_path):
     @hopstep.remote(node="n1", resources={"crane": 1})
     def lift():
@@ -185,7 +183,7 @@ def test_a_saved_jobs_child_waits_for_a_resource_whichever_node_launches_it(tmp_
             start("n1")
             start("n2")
             note(tmp_path / "go")
-            outcome(lambda: job.result(PATIENCE), GetTimeoutError, RefusedError)
+            outcome(lambda: job.result(3), GetTimeoutError, RefusedError)
             machines.kill("n1")
             start("n1", crane)
             assert witnessed.result(PATIENCE) == "lifted"

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from open_bugs import expect, first_line, known
+from open_bugs import expect, first_line
 
 import hopstep
 from support import run_hopstep
@@ -25,7 +25,6 @@ def machines(tmp_path):
         yield it
 
 
-@known("the store's refusal is taken for a result that came before the cancel")
 def test_a_cancel_in_a_refused_cluster_does_not_deny_the_job_that_it_ends(machines, tmp_path):
     def book():
         try:

@@ -1,5 +1,7 @@
 //! A node's logs, in its data folder: `node.log`, and `audit.log` for who did what.
 
+mod relay;
+
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::mem::ManuallyDrop;
@@ -15,6 +17,8 @@ use hopstep_protocol::AUDIT;
 use tracing_subscriber::filter::{LevelFilter, Targets, filter_fn};
 use tracing_subscriber::fmt;
 use tracing_subscriber::prelude::*;
+
+use self::relay::Relay;
 
 const FILTER_VARIABLE: &str = "HOPSTEP_LOG";
 const DEFAULT_FILTER: &str = "hopstep=info";
@@ -47,13 +51,15 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<Arc<File>> {
     let either: [Targets; 2] = [DEFAULT_FILTER.parse()?, more];
     let filter = filter_fn(move |line| either.iter().any(|it| it.would_enable(line.target(), line.level())));
     // A full disk must not stop the node, so failed writes are no error.
-    let to_file = fmt::layer().with_writer(file.clone()).log_internal_errors(false);
-    let to_audit = fmt::layer().with_writer(audit).with_target(false).log_internal_errors(false);
-    let to_terminal = fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let to_file = fmt::layer().with_writer(Relay::to(file.clone())?).log_internal_errors(false);
+    let to_audit = fmt::layer().with_writer(Relay::to(audit)?).with_target(false).log_internal_errors(false);
+    let to_terminal = echo.then(|| Relay::to(Arc::new(io::stderr()))).transpose()?;
+    let to_terminal =
+        to_terminal.map(|it| fmt::layer().with_writer(it).with_target(false).log_internal_errors(false));
     tracing_subscriber::registry()
         .with(filter)
         .with(to_file)
-        .with(echo.then_some(to_terminal))
+        .with(to_terminal)
         .with(to_audit.with_filter(only_audit))
         .try_init()?;
     Ok(file)

@@ -104,6 +104,9 @@ fn answering(responses: &[Response]) -> BTreeSet<PeerId> {
     last.into_values().filter(|it| it.answer.is_some()).map(|it| it.peer).collect()
 }
 
+/// Or why the store will not say.
+pub type IsCancelled = Result<bool, String>;
+
 pub trait Surveyor {
     type Error;
 
@@ -129,14 +132,16 @@ pub trait Surveyor {
 
     /// Whether the saved job's stored result is a cancellation, or `None` if it has none by then. It polls, as a pause
     /// in the job would stop the timer of a wait.
-    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<Option<bool>, Self::Error> {
+    fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<Option<IsCancelled>, Self::Error> {
         let deadline = Instant::now() + timeout;
         self.with_job_open(job, |asker| {
             let mut pause = POLL_EVERY / 16;
             while Instant::now() < deadline {
                 if asker.poll_result(job, pause)? {
-                    let answer = asker.ask_own_runtime(Question::WasCancelled(job))?;
-                    return Ok(Some(matches!(answer, Some(Answer::Count(1)))));
+                    return Ok(Some(match asker.ask_own_runtime(Question::WasCancelled(job))? {
+                        Some(Answer::Refused(why)) => Err(why),
+                        answer => Ok(matches!(answer, Some(Answer::Count(1)))),
+                    }));
                 }
                 pause = POLL_EVERY.min(pause * 2);
             }
@@ -285,10 +290,10 @@ pub trait Surveyor {
             // A saved job's owner may have been lost before the result was stored.
             let is_cancelled = job.client().is_some()
                 || match self.await_result(job, ASK_AGAIN_AFTER)? {
-                    Some(is_cancelled) => is_cancelled,
+                    Some(is_cancelled) => is_cancelled == Ok(true),
                     None => {
                         self.cancel_job(job)?;
-                        self.await_result(job, TRANSFER_WITHIN)? == Some(true)
+                        self.await_result(job, TRANSFER_WITHIN)? == Some(Ok(true))
                     }
                 };
             sweep.jobs.extend(is_cancelled.then_some(job));
@@ -301,7 +306,7 @@ pub trait Surveyor {
         let clients: Vec<PeerId> = job.client().filter(|peer| peer.is_guest()).into_iter().collect();
         let (is_saved, mut found) = (job.client().is_none(), false);
         let (mut was_too_late, mut is_client_silent, mut silent_nodes) = (false, false, Vec::new());
-        let mut all_responses = Vec::new();
+        let (mut all_responses, mut refusal) = (Vec::new(), None);
         self.audit(Target::Job(job), false)?;
         for question in [Question::CancelResult(job), Question::CancelTasks(job)] {
             let question = if is_client_silent { Question::CancelTasksOfAbsentClient(job) } else { question };
@@ -336,7 +341,8 @@ pub trait Surveyor {
                 }
                 if let Some(is_cancelled) = self.await_result(job, ASK_AGAIN_AFTER)? {
                     // An owner that is cut off agrees, but its successor's result is the one that is stored.
-                    was_too_late = found && !is_cancelled;
+                    was_too_late = found && is_cancelled == Ok(false);
+                    refusal = is_cancelled.err();
                     break;
                 }
             }
@@ -354,6 +360,10 @@ pub trait Surveyor {
             let why =
                 format!("no answer from {}, so tasks of job {job} may run on there", silent_nodes.join(", "));
             return Ok(Cancellation::InDoubt { why, had_tasks: found && !was_too_late });
+        }
+        if let Some(why) = refusal.filter(|_| found) {
+            let why = format!("the tasks of job {job} are ended, but its cancellation is not saved: {why}");
+            return Ok(Cancellation::InDoubt { why, had_tasks: true });
         }
         if is_client_silent {
             return Ok(Cancellation::ClientIsSilent { is_stored, had_tasks: found });

@@ -16,9 +16,17 @@ use pyo3::prelude::*;
 
 use crate::link::{Caller, Slot};
 use crate::refs::ObjectRef;
+use crate::worker::attempts;
 use crate::{errors, imported};
 
 pub struct Asker<'py>(pub Python<'py>, pub Caller);
+
+impl Asker<'_> {
+    fn doze(&self, time: Duration) -> PyResult<()> {
+        self.0.detach(|| std::thread::sleep(time));
+        self.0.check_signals()
+    }
+}
 
 impl Surveyor for Asker<'_> {
     type Error = PyErr;
@@ -54,13 +62,27 @@ impl Surveyor for Asker<'_> {
         ask(self)
     }
 
+    /// A task waits for no ref, and so frees its slot. The tasks that it is waiting out may need that.
     fn sleep(&mut self, time: Duration) -> PyResult<()> {
-        self.0.detach(|| std::thread::sleep(time));
-        self.0.check_signals()
+        let Self(py, caller) = self;
+        if caller.attempt.is_none() {
+            return self.doze(time);
+        }
+        let request = caller.new_request();
+        let waiting = Waiting {
+            by: caller.live_ticket(*py)?,
+            request,
+            objects: Vec::new(),
+            timeout: Some(time),
+            aside: attempts::is_side_thread(),
+            #[cfg(feature = "debugger")]
+            marking: false,
+        };
+        caller.ask(*py, request, FromWorker::Wait { waiting, count: 1 }, Slot::Freed).map(drop)
     }
 
     fn poll_result(&mut self, job: JobId, after: Duration) -> PyResult<bool> {
-        self.sleep(after)?;
+        self.doze(after)?;
         let Self(py, caller) = self;
         let request = caller.new_request();
         let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), Some(Duration::ZERO));
@@ -70,7 +92,12 @@ impl Surveyor for Asker<'_> {
 }
 
 pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
-    match Asker(py, Caller::here(py)?).cancel_job(job)? {
+    let mut asker = Asker(py, Caller::here(py)?);
+    match asker.cancel_job(job)? {
+        // An earlier cancel has left it in doubt, and it still is.
+        Cancellation::NotRunning { may_run_on } if !may_run_on.is_empty() && job.client().is_none() => {
+            Ok(asker.await_result(job, Duration::from_secs(1))? == Some(Ok(true)))
+        }
         Cancellation::Forbidden(why) => Err(PyPermissionError::new_err(why)),
         Cancellation::ClientIsSilent { had_tasks, .. } => Ok(had_tasks),
         Cancellation::InDoubt { had_tasks: true, .. } => Ok(true),

@@ -9,6 +9,7 @@
 
 mod cores;
 mod cpu_time;
+mod discard;
 mod doorbell;
 mod files;
 mod fork_server;
@@ -29,6 +30,7 @@ mod worker_end;
 
 pub use cores::{CoreClaim, HomeCore, change_policy};
 pub use cpu_time::cpu_time_of;
+pub use discard::discard;
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use files::{FileName, Files, Moved};
 pub use fork_server::{Bequest, ForkServer, Report};

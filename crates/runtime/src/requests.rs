@@ -187,6 +187,8 @@ pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
             deliver(rt, key, read)
         }
         Goal::Ready { count, ready } if *ready < (*count).min(request.objects.len() as u32) => false,
+        // With no refs it is a sleep, which frees the slot.
+        Goal::Ready { .. } if request.objects.is_empty() && request.timed && request.blocks => false,
         Goal::Ready { .. } if request.debug.keeps_order() => agent::finish_in_order(rt, key),
         Goal::Ready { .. } => {
             reply_ready(rt, key);

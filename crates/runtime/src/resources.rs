@@ -31,6 +31,8 @@ pub struct Ledger {
     counts: BTreeMap<u64, Count>,
     /// What the lives of each name have declared, by their numbers.
     declared: BTreeMap<String, BTreeMap<u64, Declared>>,
+    /// The names that have had earlier lives than this runtime has heard of, and the number of the first that it has.
+    unseen_before: BTreeMap<String, u64>,
 }
 
 struct Declared {
@@ -44,6 +46,9 @@ fn covers(resources: &Resources, wanted: &Resources) -> bool {
 }
 
 pub fn note_declared(rt: &mut Runtime<impl Host>, member: &Member) {
+    if member.incarnation > 1 && rt.peers.named(&member.name).is_none() {
+        rt.ledger.unseen_before.insert(member.name.clone(), member.number);
+    }
     if member.resources.is_empty() && !rt.ledger.declared.contains_key(&member.name) {
         return;
     }
@@ -71,6 +76,7 @@ pub fn awaits_lost(rt: &Runtime<impl Host>, spec: &Spec) -> bool {
     // A job's next owner may have started after the node that the job needs had gone.
     spec.depth == 0 && rt.saved.running(spec.job).is_some_and(|job| job.has_changed_owner)
         || lost.any(|it| options.tenant.began_at < it.until && covers(&it.resources, wanted))
+        || rt.ledger.unseen_before.iter().any(|(name, it)| options.tenant.began_at < *it && is_allowed(name))
 }
 
 /// A question to every node, of what is free there.

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use hopstep_protocol::debug::{Fate, LaunchNotice, Marker, Notice, Refusal, SessionRoute};
-use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, PeerId, TaskId, wire};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::saved;
 use hopstep_runtime::view::survey::permits;
 
 use crate::adoption::{launches, retries, twin_jobs};
@@ -160,7 +160,8 @@ pub(crate) fn save_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Opt
     if let Some(record) = rt.saved.debug_mut(JobId(task)) {
         record.marker = marker;
         let top = rt.owner.get(&task).and_then(|top| top.debug.marker());
-        rt.host.ask_control(JobRequest::Mark(JobId(task), marker.map(|it| encode(it, top))));
+        let encoded = marker.map(|it| encode(it, top));
+        saved::save_marker(rt, JobId(task), encoded);
     }
 }
 

@@ -34,8 +34,6 @@ pub struct JobRecord {
     pub submitter: Option<Ticket>,
     /// As the store has it. It says whose the job is once this node has none of its tasks.
     pub marker: Option<SavedMarker>,
-    /// The store has been told that a pause has held its deadline.
-    pub has_no_saved_start: bool,
     is_taken_over: bool,
     /// Once its top-level task has ended.
     gathering: Option<Box<Gathering>>,

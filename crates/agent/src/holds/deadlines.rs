@@ -6,10 +6,9 @@
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Hold, Pace};
-use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, TaskId, Ticket};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::{executor, owner};
+use hopstep_runtime::view::{executor, owner, saved};
 
 use super::pace::{Clock, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::Alarm;
@@ -26,14 +25,9 @@ pub(super) fn set_pace(clock: &mut Clock, hold: Hold, now: Duration) -> bool {
 }
 
 /// A saved job's next owner counts its deadline from the start that the store has, which would charge it the pause.
-/// The store drops that start with any change of marker.
 pub(super) fn forget_saved_start_if_held(rt: &mut Runtime<impl Host>, task: TaskId, hold: Hold) {
-    let is_due = stands_still(hold.below.max(hold.result))
-        && rt.owner.get(&task).is_some_and(|it| it.spec.call.options.deadline.is_some());
-    if let Some(job) = rt.saved.debug_mut(JobId(task)).filter(|job| is_due && job.marker.is_none())
-        && !std::mem::replace(&mut job.has_no_saved_start, true)
-    {
-        rt.host.ask_control(JobRequest::Mark(JobId(task), None));
+    if stands_still(hold.below.max(hold.result)) {
+        saved::forget_start(rt, JobId(task));
     }
 }
 

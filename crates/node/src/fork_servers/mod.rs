@@ -176,7 +176,9 @@ impl ForkServers {
         let hash_seed = u32::from_le_bytes([a, b, c, d]).to_string();
         let files = data_dir.join("hopstep-cache");
         // They are never synced, so those of an earlier life may be damaged.
-        let _ = std::fs::remove_dir_all(&files);
+        for kind in Vec::from_iter(std::fs::read_dir(&files).into_iter().flatten().flatten()) {
+            hopstep_ring::discard(&kind.path());
+        }
         sweep_layers();
         let (all, lessons, uses, waiting, news) = Default::default();
         let (estate, report) =

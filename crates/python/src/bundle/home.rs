@@ -2,10 +2,14 @@
 //!
 //! It also makes the bundle this client's alone, so no other's tasks share a node's copy of it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::{trailer, versions};
@@ -49,11 +53,27 @@ impl Home {
 
 /// In a worker. A job that has outlived its client has only what was shipped.
 pub fn places_at_hand(bundle: &[u8]) -> Vec<PathBuf> {
-    let is_here =
-        |it: &Home| boot().as_ref() == Some(&it.boot) && Path::new("/proc").join(it.pid.to_string()).exists();
-    let home = trailer::split::<Home>(versions::split(bundle).0, MARK).1.filter(is_here);
-    let places = home.into_iter().flat_map(|it| it.places);
-    places.filter(is_there).map(|(path, _)| path.into()).collect()
+    let home = trailer::split::<Home>(versions::split(bundle).0, MARK).1;
+    let Some(home) = home.filter(|it| boot().as_ref() == Some(&it.boot)) else { return Vec::new() };
+    let Ok(client) = fs::metadata(format!("/proc/{}", home.pid)) else { return Vec::new() };
+    let is_same_user = client.uid() == geteuid().as_raw();
+    let places = home.places.into_iter().filter(is_there).map(|(path, _)| PathBuf::from(path));
+    places.filter(|place| is_same_user || may_read_all(place)).collect()
+}
+
+/// `glob` and `os.walk` pass over what they may not read, and say nothing.
+fn may_read_all(top: &Path) -> bool {
+    let (mut unvisited, mut seen) = (vec![top.to_owned()], BTreeSet::new());
+    while let Some(path) = unvisited.pop() {
+        // The client could not follow a broken link either.
+        if access(&path, Access::READ_OK).is_err_and(|error| error != Errno::NOENT) {
+            return false;
+        }
+        if path.is_dir() && seen.insert(identity(&path)) {
+            unvisited.extend(fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path()));
+        }
+    }
+    true
 }
 
 /// All of a bundle that comes before it.

@@ -22,6 +22,10 @@ pub fn locate(folder: &Path, path: &Path) -> PathBuf {
 
 /// Writes `folder` unless it is there, and keeps it for as long as the result is open.
 pub fn write(folder: &Path, bundle: &Bundle) -> io::Result<File> {
+    try_to_write(folder, bundle).inspect_err(crate::worker::ending::note_unwritten_code)
+}
+
+fn try_to_write(folder: &Path, bundle: &Bundle) -> io::Result<File> {
     let all = folder.parent().ok_or(io::ErrorKind::InvalidInput)?;
     fs::create_dir_all(all)?;
     let turn = File::open(all)?;
@@ -75,10 +79,9 @@ fn write_files(folder: &Path, bundle: &Bundle) -> io::Result<()> {
 }
 
 fn remove_unused(all: &Path) -> io::Result<()> {
-    for folder in fs::read_dir(all)?.flatten().map(|entry| entry.path()) {
+    for folder in Vec::from_iter(fs::read_dir(all)?.flatten().map(|entry| entry.path())) {
         if File::open(&folder).is_ok_and(|folder| folder.try_lock().is_ok()) {
-            // What a task has made undeletable is in nobody's way.
-            let _ = fs::remove_dir_all(folder);
+            hopstep_ring::discard(&folder);
         }
     }
     Ok(())

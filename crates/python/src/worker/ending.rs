@@ -2,12 +2,13 @@
 
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use hopstep_protocol::worker::FromWorker;
 use parking_lot::Mutex;
-use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::exceptions::{PyKeyboardInterrupt, PyOSError};
 use pyo3::prelude::*;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
@@ -88,7 +89,27 @@ fn children() -> (Vec<u32>, Vec<u32>) {
     lists.split_whitespace().filter_map(|pid| pid.parse::<u32>().ok()).partition(is_zombie)
 }
 
+/// Why the node's copy of the client's code could not be written: the error's number and text.
+static UNWRITTEN_CODE: OnceLock<(Option<i32>, String)> = OnceLock::new();
+
+pub fn note_unwritten_code(error: &io::Error) {
+    UNWRITTEN_CODE.get_or_init(|| (error.raw_os_error(), error.to_string()));
+}
+
 impl Worker {
+    /// The node's fault takes the place of a task's outcome, as the task or one of its modules may have caught it.
+    #[inline]
+    pub(super) fn judge_disk(&self) -> Option<PyErr> {
+        UNWRITTEN_CODE.get().map(|(number, why)| self.leave_for_disk(*number, why))
+    }
+
+    #[cold]
+    fn leave_for_disk(&self, number: Option<i32>, why: &str) -> PyErr {
+        self.schedule.lock().close();
+        self.post(&FromWorker::Leaving);
+        PyOSError::new_err((number, format!("node {} could not write the client's code: {why}", self.node)))
+    }
+
     /// A worker adopts its tasks' orphans. Reaping them could take a status that some `Popen` has yet to ask for.
     pub(super) fn leave_if_many_zombies(&self) {
         static LOOKED_AT: Mutex<Option<Instant>> = Mutex::new(None);

@@ -161,6 +161,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     {
         (results, is_unfit) = (Err(error), true);
     }
+    if let Some(error) = worker.judge_disk().filter(|_| !was_called || task.options().life().is_none()) {
+        (results, is_unfit) = (Err(error), true);
+    }
     let (mut pickles, retry) = match results {
         _ if attempt.is_interrupted() => (Results::new(), None),
         Ok(results) => (results, None),

@@ -64,7 +64,7 @@ pub mod room {
 }
 
 pub mod saved {
-    pub use crate::saved::{Purpose, Running, advance_gatherings_with};
+    pub use crate::saved::{Purpose, Running, advance_gatherings_with, forget_start, save_marker};
 }
 
 pub mod survey {

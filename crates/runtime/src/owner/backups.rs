@@ -12,7 +12,7 @@ use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
-use super::{Owned, OwnedState, aborts, choice, retries, tasks};
+use super::{Owned, OwnedState, aborts, choice, joins, retries, tasks};
 use crate::agent::{DebugTask, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -71,6 +71,8 @@ impl<A: Records> Owned<A> {
         let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
         let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.must_run_alone(now);
         let is_free = is_free && options.actor().is_none() && options.process().resources.is_empty();
+        // A backup's time would count against a deadline that stands still for the original.
+        let is_free = is_free && !self.is_joining;
         (is_free && !self.cancelled && self.retries_used < options.max_retries).then_some(node)
     }
 }
@@ -146,6 +148,7 @@ pub fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
     sent.extend(backup.map(|node| (node, owned.attempt)));
     (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
     backup.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
+    joins::set_joining(rt, task, false);
     if is_late {
         rt.send(original.node, Message::Late(task));
     } else if is_cancelled {
@@ -176,6 +179,7 @@ pub fn take_over_attempt(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId
     (owned.state, owned.attempt) = (OwnedState::Sent(node), attempt);
     (owned.unstarted, owned.is_taken_over) = (None, true);
     newer.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
+    joins::set_joining(rt, task, false);
     true
 }
 

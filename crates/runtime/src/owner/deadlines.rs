@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Message, TrailMessage};
 use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 
-use super::{OwnedState, inherited, rushes, tasks};
+use super::{OwnedState, inherited, joins, rushes, tasks};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, objects};
@@ -102,6 +102,9 @@ pub fn expire_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 pub fn check_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if rt.owner.tasks.get(&task).is_some_and(|owned| owned.deadline.is_none()) {
+        return joins::give_up_on_late(rt, task);
+    }
     let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| !owned.debug.is_deadline_held()) else {
         return;
     };
@@ -141,6 +144,7 @@ fn miss_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     // It is owned until its attempt ends, so that a cancel or its client's end still reaches that.
     rt.owner.tasks.entry(task).and_modify(|owned| owned.cancelled = true);
     rt.send(executor, Message::Late(task));
+    joins::limit_wait_for_late(rt, task);
     results.for_each(|id| objects::resolve_result(rt, id, task, error.clone()));
 }
 

@@ -3,12 +3,18 @@
 //! It holds one ref of each unfinished task of such a job, the task's *end*, so that there is always one to wait for. A
 //! returned ref that its caller drops therefore stays that caller's child. At the top, the job's owner waits for it.
 
-use hopstep_protocol::peer::Message;
-use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
+use std::time::Duration;
 
-use super::{Owned, deadlines, retries};
-use crate::agent::Records;
-use crate::{Host, Runtime, executor, objects};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId};
+
+use super::{Owned, backups, deadlines, retries};
+use crate::agent::{DebugTask, Records};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, executor, objects, saved};
+
+/// A join waits this long for a task that runs on past its deadline. Such a task is never retried, so none is lost by that.
+const LATE_GRACE: Duration = Duration::from_secs(10);
 
 impl<A: Records> Owned<A> {
     pub fn results_and_end(&self) -> impl Iterator<Item = ObjectId> + use<A> {
@@ -60,6 +66,24 @@ pub fn end_of_last(rt: &mut Runtime<impl Host>, tasks: &[TaskId]) -> Option<Obje
     Some(fresh)
 }
 
+/// For a task that has just missed its deadline, and runs on.
+pub(super) fn limit_wait_for_late(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if rt.owner.tasks.get(&task).is_some_and(|owned| owned.is_joined) {
+        rt.timers.set(Alarm::Deadline(task), rt.now + LATE_GRACE);
+    }
+}
+
+pub(super) fn give_up_on_late(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.is_joined && it.is_late()) else { return };
+    if owned.debug.is_held() {
+        return limit_wait_for_late(rt, task);
+    }
+    owned.is_joined = false;
+    if let Some(end) = owned.end.filter(|end| rt.objects.is_pending(*end)) {
+        objects::resolve_result(rt, end, task, Outcome::Value(Default::default()));
+    }
+}
+
 /// The ends of those tasks that a join would wait for, and that can pass to another owner.
 pub fn ends_of(rt: &Runtime<impl Host>, tasks: &[TaskId]) -> Vec<ObjectId> {
     let wanted = tasks.iter().filter_map(|task| rt.owner.tasks.get(task)).filter(|owned| !owned.cancelled);
@@ -91,6 +115,10 @@ pub(super) fn note_lost(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 pub fn take_joining(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, is_joining: bool) {
+    // It has returned, so it is further on than its backup.
+    if is_joining && rt.owner.backups.has_original_on(task, from) {
+        backups::withdraw_backup(rt, task);
+    }
     if rt.owner.tasks.get(&task).is_some_and(|owned| owned.peer() == Some(from)) {
         set_joining(rt, task, is_joining);
     }
@@ -102,9 +130,10 @@ pub(super) fn set_joining(rt: &mut Runtime<impl Host>, task: TaskId, is_joining:
     owned.is_joining = is_joining;
     let launcher = owned.launcher;
     if is_joining {
-        deadlines::stop_deadline(rt, task)
+        deadlines::stop_deadline(rt, task);
+        saved::forget_start(rt, JobId(task));
     } else {
-        deadlines::resume_deadline(rt, task)
+        deadlines::resume_deadline(rt, task);
     }
     launcher.into_iter().for_each(|launcher| executor::count_joiner(rt, launcher, is_joining));
     for later_owner in retries::later_owners(rt, task) {

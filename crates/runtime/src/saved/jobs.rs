@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopstep_protocol::limits::MAX_SAVED_BYTES;
 use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::saved::{
@@ -105,6 +106,8 @@ pub struct Running<A: Records> {
     pub user: String,
     is_user_known: bool,
     pub has_changed_owner: bool,
+    /// The store would count its deadline for its next owner, from its submit.
+    has_saved_start: bool,
     pub debug: A::Job,
     pub watchers: Vec<PeerId>,
     /// The number of its top-level task's last attempt, once that task has ended.
@@ -298,7 +301,7 @@ fn ask_to_save(rt: &mut Runtime<impl Host>, id: JobId) {
         return;
     };
     // A client that was away has only just heard of the cancel, which its gateway may have forgotten.
-    if rt.me.is_guest() && rt.cancelled_jobs.covers_tenant(&submitting.job.call.options.tenant, rt.now) {
+    if rt.me.is_guest() && rt.cancelled_jobs.covers_submit(&submitting.job.call.options.tenant, rt.now) {
         return answer_submitters(rt, id, Err(JUST_CANCELLED.into()));
     }
     submitting.asked = Some(gateway);
@@ -571,8 +574,9 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
 /// One that a cancel would end at once is refused. It is not stored as cancelled, which would spend its key.
 pub(super) fn begin_now(rt: &mut Runtime<impl Host>, job: &mut SavedJob) -> Result<(), String> {
     let tenant = &mut job.call.options.tenant;
+    let is_barred = rt.cancelled_jobs.covers_submit(tenant, rt.now);
     (tenant.began_at, tenant.joins) = (rt.peers.latest_number, true);
-    if rt.cancelled_jobs.covers_tenant(tenant, rt.now) { Err(JUST_CANCELLED.into()) } else { Ok(()) }
+    if is_barred { Err(JUST_CANCELLED.into()) } else { Ok(()) }
 }
 
 pub(super) fn save_retry(rt: &mut Runtime<impl Host>, job: SavedJob, (peer, survey): (PeerId, u64)) {
@@ -657,8 +661,8 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
     let tenant = &mut saved.call.options.tenant;
     tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };
     tenant.user = saved.user.as_str().into();
-    // It was on its way to the store when the order came. For one that was between owners, the order comes again.
-    let is_barred = takeovers == 0 && rt.cancelled_jobs.covers_tenant(tenant, rt.now);
+    // It was on its way to the store when the order came, or between owners.
+    let is_barred = rt.cancelled_jobs.covers_submit(tenant, rt.now);
     if takeovers > 0 {
         rt.cancelled_jobs.note_taken_over(job, tenant, rt.now);
         crate::survey::note_inherited(rt, job);
@@ -672,6 +676,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
     });
     running.submitter = submitter.as_ref().map(|it| it.peer);
     running.has_changed_owner = takeovers > 0;
+    running.has_saved_start = saved.call.options.deadline.is_some() && saved.marker.is_none();
     running.succession.is_open = takeovers > 0 && !is_cancelled;
     (running.user, running.is_user_known) = (saved.user, is_user_known);
     agent::job_loaded(rt, job, true);
@@ -697,6 +702,19 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
         rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
     } else {
         owner::await_arguments(rt, task);
+    }
+}
+
+/// For the job's next owner. The store drops the job's start with any change of marker.
+pub fn save_marker(rt: &mut Runtime<impl Host>, job: JobId, marker: Option<Bytes>) {
+    rt.saved.running.entry(job).and_modify(|running| running.has_saved_start = false);
+    rt.host.ask_control(JobRequest::Mark(job, marker));
+}
+
+/// The job's deadline stands still, and the store cannot know for how long. So its next owner has all of it again.
+pub fn forget_start(rt: &mut Runtime<impl Host>, job: JobId) {
+    if rt.saved.running(job).is_some_and(|running| running.has_saved_start) {
+        save_marker(rt, job, None);
     }
 }
 

@@ -51,17 +51,25 @@ impl CancelledJobs {
         self.jobs.get(&job).is_some_and(|askers| askers.iter().any(|asker| permits(asker, user)))
     }
 
+    /// For a task. A saved job is barred as a whole or not at all, or it could store what it makes of a child's cancellation.
     #[inline]
-    pub fn covers_tenant(&mut self, Tenant { client, user, .. }: &Tenant, now: Duration) -> bool {
+    pub fn covers_tenant(&mut self, tenant: &Tenant, now: Duration) -> bool {
+        !tenant.joins && self.covers_submit(tenant, now)
+    }
+
+    /// What a saved job submits, and a retry, has not waited in the channel of a client that is absent.
+    #[inline]
+    pub fn covers_submit(&mut self, Tenant { client, user, joins, .. }: &Tenant, now: Duration) -> bool {
         self.tenants.retain(|bar| now < bar.until);
-        self.tenants.iter().any(|Bar { whose, clients, asker, .. }| {
-            whose.includes(*client, user) && clients.contains(&PeerId(*client)) && permits(asker, user)
+        self.tenants.iter().any(|Bar { whose, clients, asker, is_for_absent, .. }| {
+            let is_theirs = whose.includes(*client, user) && clients.contains(&PeerId(*client));
+            is_theirs && permits(asker, user) && !(*is_for_absent && *joins)
         })
     }
 
     pub fn note_taken_over(&mut self, job: JobId, tenant: &Tenant, now: Duration) {
         self.uncounted.retain(|(.., at)| now < *at + ORDER_REPEATS_WITHIN);
-        if self.covers_tenant(tenant, now) {
+        if self.covers_submit(tenant, now) {
             self.uncounted.push((job, tenant.clone(), now));
         }
     }
@@ -251,8 +259,13 @@ pub(super) fn lift_bar(rt: &mut Runtime<impl Host>, client: PeerId) -> Answer {
 }
 
 pub(super) fn was_cancelled(rt: &Runtime<impl Host>, job: JobId) -> Answer {
-    let outcome = rt.objects.outcome(job.result());
-    Answer::Count(matches!(outcome, Some(Outcome::Failed(Failure::Cancelled, _))).into())
+    match rt.objects.outcome(job.result()) {
+        // A result that was stored comes with its user.
+        Some(Outcome::Failed(Failure::Refused, why)) if rt.saved.user_of(job).is_none() => {
+            Answer::Refused(why.clone())
+        }
+        outcome => Answer::Count(matches!(outcome, Some(Outcome::Failed(Failure::Cancelled, _))).into()),
+    }
 }
 
 /// Cancels the tasks that are owned or run here and pass the test. They are all one user's.

@@ -30,16 +30,24 @@ pub fn note_fate(rt: &mut Runtime<impl Host>, member: &Member) {
 
 /// Nobody says who its last owner was, and that node mostly ran it too.
 pub fn note_inherited(rt: &mut Runtime<impl Host>, job: JobId) {
-    for lost in rt.peers.lately_lost(rt.now).filter(|it| it.was_witnessed) {
-        rt.surveys.unheard.0.entry(lost.life).and_modify(|jobs| _ = jobs.insert(job));
+    for life in lately_evicted(rt) {
+        rt.surveys.unheard.0.entry(life).and_modify(|jobs| _ = jobs.insert(job));
     }
+}
+
+/// A node that joins cannot tell how old an eviction is. It leaves that to older nodes, unless none is left.
+fn lately_evicted(rt: &Runtime<impl Host>) -> BTreeSet<PeerId> {
+    let mut lost = rt.peers.lately_lost(rt.now).peekable();
+    let oldest = || rt.peers.live.iter().min_by_key(|(_, node)| node.number).map(|(peer, _)| *peer);
+    let is_oldest = lost.peek().is_some() && oldest() == Some(rt.me);
+    lost.filter(|it| it.was_witnessed || is_oldest).map(|it| it.life).collect()
 }
 
 /// One that was lately evicted counts for any job, as those who knew what it had may be lost too.
 pub(super) fn may_run_on(rt: &Runtime<impl Host>, jobs: &[JobId]) -> Answer {
-    let is_recent = |life: PeerId| rt.peers.lately_lost(rt.now).any(|it| it.life == life && it.was_witnessed);
+    let recent = lately_evicted(rt);
     let lost = rt.surveys.unheard.0.iter().filter(|(life, there)| {
-        rt.peers.is_gone(**life) && (is_recent(**life) || jobs.iter().any(|job| there.contains(job)))
+        rt.peers.is_gone(**life) && (recent.contains(life) || jobs.iter().any(|job| there.contains(job)))
     });
     Answer::Nodes(lost.map(|(life, _)| rt.peers.name_of(*life).into()).collect())
 }
