@@ -26,11 +26,13 @@ Whatever wakes many workers at once asks `take_turn` (`runtime/src/workers/burst
 | Have a resumed task take a real slot | A thousand tasks that wait for a lock, which the last in line holds, would never end |
 | Queue every exit | Tasks with `max_calls=1` could start faster than their processes exit, and relief from memory counts on prompt exits. Single exits are already paced by the tasks that end |
 
-A turn lasts while any thread of the worker is runnable, by `/proc`. That frees the turns of tasks that sleep on a lock. Tasks that spin on each other would still deadlock, so the nth beyond the slots goes after n² × 10 ms. On one slot with endless tasks that admits 7 in a second and 14 in ten.
+A turn lasts while any thread of the worker is runnable, by `/proc`, and ends as the task pauses or blocks again. That frees the turns of tasks that sleep on a lock. Tasks that spin on each other would still deadlock, so the nth beyond the slots goes after n² × 10 ms. On one slot with endless tasks that admits 7 in a second and 14 in ten.
+
+At first a node had one line for all. A model tester showed what that did: production stayed paused for 25 s under `--max-hold 2`, behind 20 computing tasks from which another session had detached. Each session now has two lines, one for its own work and one for production's, and exits have theirs. So many sessions together can wake several times the slots.
 
 ## Cost and limits
 
-A mass resume takes about as long as the tasks would have taken undebugged. A single `continue` can wait 10 ms behind another on a node of one slot.
+A mass resume takes about as long as the tasks would have taken undebugged. A single `continue` can wait 10 ms behind another of its session on a node of one slot.
 Tasks that all sleep after their resume, and then all compute at the same moment, are not held back. An undebugged sleeper keeps its slot, and these do not.
 
 ## Tests

@@ -14,7 +14,7 @@ use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
 use crate::runtime::Host;
-use crate::send::{notify, relay, route_to};
+use crate::send::{notify, route_to};
 use crate::state::change_attempt;
 use crate::steps::claims::Claimant;
 use crate::steps::{claims, fence, follow, halt, job_steps, needs, permits, stops, stored};
@@ -195,11 +195,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
             stops::relay_progress(rt, worker, ticket, step, progress)
         }
         FromTracer::Pace { ticket, pace } => change_attempt(rt, ticket, |state| state.tracing = pace),
-        FromTracer::Remark { ticket, remark } => {
-            if let Some(who) = marking::who(rt, ticket) {
-                relay(rt, ticket, Notice::Remark(who, remark));
-            }
-        }
+        FromTracer::Remark { ticket, remark } => subscriptions::remarks::pass_on(rt, ticket, remark),
         FromTracer::Answer { id, answer } => stops::take_answer(rt, id, answer),
         FromTracer::CatchSeen { session, catch } => notify(rt, session, Notice::CatchSeen(catch)),
         FromTracer::CatchFailed { session, catch, error } => {

@@ -1,6 +1,7 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
 pub(crate) mod leases;
+pub(crate) mod remarks;
 pub(crate) mod scripts;
 
 use std::collections::BTreeSet;
@@ -33,6 +34,8 @@ pub struct Subscription {
     pub config: Option<Config>,
     /// The session waits to hear that every tracer has the config.
     unacknowledged: bool,
+    /// It has been told so, since its last edit.
+    has_dropped_lines: bool,
     /// It has dropped its config, and must subscribe again for the next piece of work.
     is_resting: bool,
     /// Until the session has heard of that, what it sends is of no use.
@@ -135,7 +138,8 @@ pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Co
     let old = subscription.config.take().unwrap_or_default();
     let holds_changed = old.replaying != config.replaying || old.above_stops != config.above_stops;
     let sole_changed = old.sole != config.sole;
-    (subscription.config, subscription.unacknowledged) = (Some(config), true);
+    (subscription.config, subscription.unacknowledged, subscription.has_dropped_lines) =
+        (Some(config), true, false);
     let tracers: Vec<_> = subscription.tracers.keys().copied().collect();
     // First, so that a tracer which has the config has had the order to keep a copy still.
     if sole_changed {
@@ -265,7 +269,8 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     let Some(subscription) = rt.agent.sessions.remove(&session) else { return };
     rt.host.hold_open(session, false);
     let marked = attempts_where(rt, |state| state.is_marked_by(session));
-    marked.iter().for_each(|ticket| unmark_attempt(rt, *ticket));
+    let marked = Vec::from_iter(marked.into_iter().map(|it| (it, releases::line_of(rt, session, it))));
+    marked.iter().for_each(|(ticket, _)| unmark_attempt(rt, *ticket));
     if rt.agent.naming_stops.contains(&session) {
         copies::review_attempts_of(rt, session);
     }
@@ -287,15 +292,15 @@ fn end_tracing(
     rt: &mut Runtime<impl Host>,
     session: PeerId,
     tracers: impl Iterator<Item = WorkerId>,
-    marked: &[Ticket],
+    marked: &[(Ticket, releases::Line)],
 ) {
     let own = workers::workers_where(rt, |worker| worker.lane == LaneId::Session(session));
     let mut to_tell = BTreeSet::from_iter(tracers.chain(own.iter().copied()));
     // These will run no more tasks.
     own.iter().filter(|id| rt.workers[id].alive == 0).for_each(|id| _ = to_tell.remove(id));
-    for &ticket in marked {
+    for &(ticket, line) in marked {
         if let Some(worker) = releases::paused_worker(rt, ticket).filter(|it| to_tell.remove(it)) {
-            releases::queue(rt, worker, ticket, ToTracer::End { session });
+            releases::queue(rt, line, worker, ticket, ToTracer::End { session });
         }
     }
     to_tell.into_iter().for_each(|worker| tell_tracer(rt, worker, ToTracer::End { session }));

@@ -20,7 +20,7 @@ fn the_promises_hold() {
         "landings of follow",
         "paused tasks adopted",
         "losses reported",
-        "races over a paused task",
+        "races over a paused task: judged",
         "timeouts that fired",
         "tasks caught",
         "attaches",
@@ -54,7 +54,7 @@ fn a_session_changes_no_close_race_or_deadline() {
     let report = hopstep_sim::run_all(FIRST_TIMED..FIRST_TIMED + TIMED);
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.counts.get("close deadlines after a pause") >= Some(&1000), "{:#?}", report.counts);
-    assert!(report.counts.get("races over a paused task") >= Some(&20), "{:#?}", report.counts);
+    assert!(report.counts.get("races over a paused task: judged") >= Some(&20), "{:#?}", report.counts);
 }
 
 #[test]

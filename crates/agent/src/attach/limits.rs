@@ -235,7 +235,7 @@ fn detach_attempt(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) 
     let worker = rt.executor[&ticket].worker();
     subscriptions::let_attempt_go(rt, session, ticket);
     match releases::paused_worker(rt, ticket) {
-        Some(worker) => releases::queue(rt, worker, ticket, ToTracer::Untrace(ticket)),
+        Some(worker) => releases::queue(rt, (session, true), worker, ticket, ToTracer::Untrace(ticket)),
         None => worker.into_iter().for_each(|worker| tell_tracer(rt, worker, ToTracer::Untrace(ticket))),
     }
 }

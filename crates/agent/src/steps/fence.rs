@@ -26,11 +26,13 @@ use crate::runtime::Host;
 use crate::send::{notify, set_alarm, tell_tracer};
 use crate::state::{attempts_where, change_attempt, change_task, route_of};
 use crate::steps::permits::Permits;
-use crate::steps::{halt, permits, stops};
+use crate::steps::{halt, permits, releases, stops};
 use crate::{Alarm, credit, subscriptions};
 
 const NEXT_SLICE: Duration = Duration::from_micros(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+const MOST_PAUSED_IN_SILENCE: usize = 32;
 /// How long after a session's end a thread can move on its word.
 pub const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
 
@@ -149,7 +151,8 @@ pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool 
     let Some(session) = route_of(rt, ticket).map(|route| route.session) else { return false };
     // An owner that has been out of reach for long retries the task, though this node may keep its lease.
     let is_cut_off = rt.host.unanswering(ADRIFT_AFTER).contains(&rt.executor[&ticket].owner);
-    let (is_sure, clock) = (rt.host.has_lease() && !is_cut_off, rt.host.clock());
+    let (is_sure, clock) =
+        (rt.host.has_lease() && !is_cut_off && !pauses_pile_up(rt, session), rt.host.clock());
     let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return false };
     let is_shut = !is_sure && clock >= fence.sure_until;
     if std::mem::replace(&mut fence.is_shut, is_shut) || is_shut {
@@ -163,6 +166,12 @@ pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool 
         set_alarm(rt, Alarm::Fence(session), LOOK_AGAIN);
     }
     is_shut
+}
+
+/// Only the session keeps to the limit on pauses, and each frees a slot for the next task.
+fn pauses_pile_up(rt: &Runtime<impl Host>, session: PeerId) -> bool {
+    let paused = || attempts_where(rt, |state| state.is_marked_by(session) && !state.pauses.is_empty());
+    rt.host.unanswering(SILENT_AFTER).contains(&session) && paused().len() >= MOST_PAUSED_IN_SILENCE
 }
 
 /// The wait for a session's word is the debugger's time, as unmarked work would have started.
@@ -259,15 +268,18 @@ pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
 
 /// Those that get no turn stay behind the fence, still paused. A step never waits for one.
 fn keep_back_resumes(rt: &mut Runtime<impl Host>, session: PeerId, free: VecDeque<Release>) -> Vec<Release> {
-    let mut is_full = false;
+    let mut full = BTreeSet::new();
     let (kept, free): (Vec<_>, _) = free.into_iter().partition(|release| {
-        let Release::Move { stop, motion: Motion::Continue, .. } = release else { return false };
-        is_full = is_full
-            || stops::traced_worker(rt, session, stop.ticket)
-                .is_some_and(|it| !take_turn(rt, it, Some(stop.ticket)));
-        is_full
+        let &Release::Move { stop: StopId { ticket, .. }, motion: Motion::Continue, .. } = release else {
+            return false;
+        };
+        let (line, worker) =
+            (releases::line_of(rt, session, ticket), stops::traced_worker(rt, session, ticket));
+        let waits = full.contains(&line) || worker.is_some_and(|it| !take_turn(rt, line, it, Some(ticket)));
+        full.extend(waits.then_some(line));
+        waits
     });
-    if is_full {
+    if !kept.is_empty() {
         rt.agent.sessions.entry(session).and_modify(|it| it.fence.waiting.extend(kept));
         set_alarm(rt, Alarm::Fence(session), NEXT_TURN);
     }

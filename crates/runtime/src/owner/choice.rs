@@ -39,8 +39,6 @@ pub struct Avoided {
     /// How many lacked the client's version of a package.
     unfit: u32,
     is_owed_retry: bool,
-    /// It has had no node for `JOIN_PATIENCE`.
-    pub(super) has_awaited_node: bool,
 }
 
 impl Avoided {
@@ -53,6 +51,13 @@ impl Avoided {
         } else {
             self.declined.push(node);
             self.failed_starts += u32::from(why == Failure::Crashed);
+        }
+    }
+
+    /// A node that could not start a process then may be able to now.
+    pub fn forgive_failed_starts(&mut self) {
+        if self.failed_starts > 0 && self.unfit == 0 {
+            (self.declined, self.failed_starts) = Default::default();
         }
     }
 

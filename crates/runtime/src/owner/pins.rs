@@ -1,29 +1,33 @@
 //! A task that names a node runs there while that node serves. Otherwise the pin lapses aloud, or the task is refused.
 
+use std::time::Duration;
+
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Affinity, Options, PeerId, TaskId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Owned;
-use super::choice::{Choice, in_words};
+use super::choice::{Choice, JOIN_PATIENCE, in_words};
+use super::{Owned, deadlines};
 use crate::agent::DebugAttempt;
 use crate::executor::AttemptState;
 use crate::{Host, Runtime, executor, objects};
 
 const MOST_TOLD: usize = 1024;
 
-/// The clients that have been told of a lapse, with the name, until that node is back.
+/// Each entry lasts until that node is back.
 #[derive(Default)]
-pub(super) struct Lapses(FxHashSet<(u64, Box<str>)>);
+pub(super) struct Lapses {
+    /// When a task first waited for each lost name.
+    awaited: FxHashMap<Box<str>, Duration>,
+    /// The clients that have been told, with the name.
+    told: FxHashSet<(u64, Box<str>)>,
+}
 
 /// `None` if the task may go elsewhere.
 pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &str) -> Option<Choice> {
     let (options, is_saved) = (&owned.spec.call.options, owned.spec.job.client().is_none());
     let is_hard = options.process().affinity == Some(Affinity::Hard);
     let Some(peer) = rt.peers.named(name).flatten() else {
-        let has_waited = owned.attempt > 1
-            || owned.avoided.as_ref().is_some_and(|it| it.has_awaited_node)
-            || rt.owner.lapses.0.contains(&(options.tenant.client, name.into()));
         return match rt.peers.named(name) {
             // A saved job's earlier owner knew the name, which the cluster has since forgotten.
             None if owned.attempt > 1 && !is_hard => None,
@@ -34,7 +38,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &s
                 Some(Choice::Impossible(format!("node {name} is lost, and soft=False allows no other")))
             }
             // It may be back already, with the news on its way.
-            _ => (!has_waited).then_some(Choice::Later),
+            _ => waits_for(rt, owned, name).then_some(Choice::Later),
         };
     };
     let node = &rt.peers.live[&peer];
@@ -55,6 +59,21 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &s
     }
 }
 
+/// A retry was lost with that node. And a pin that may lapse is not worth a deadline.
+fn waits_for<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &str) -> bool {
+    owned.attempt == 1
+        && rt.owner.lapses.awaited.get(name).is_none_or(|since| rt.now < *since + JOIN_PATIENCE)
+        && deadlines::time_left(rt, owned.spec.call.task).is_none_or(|left| left > 5 * JOIN_PATIENCE)
+}
+
+/// For a task that has no node yet.
+pub(super) fn note_unplaced(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let pin = rt.owner.tasks[&task].spec.call.options.node.clone();
+    if let Some(name) = pin.filter(|name| rt.peers.named(name) == Some(None)) {
+        rt.owner.lapses.awaited.entry(name).or_insert(rt.now);
+    }
+}
+
 #[inline]
 pub(super) fn holds(rt: &Runtime<impl Host>, options: &Options) -> bool {
     let node = options.node.as_ref().and_then(|name| rt.peers.named(name)?);
@@ -67,7 +86,7 @@ pub(super) fn tell_of_lapse(rt: &mut Runtime<impl Host>, task: TaskId, node: Pee
     let spec = &rt.owner.tasks[&task].spec;
     let (options, job) = (&spec.call.options, spec.job);
     let Some(name) = options.node.clone().filter(|name| **name != *rt.peers.name_of(node)) else { return };
-    let told = &mut rt.owner.lapses.0;
+    let told = &mut rt.owner.lapses.told;
     if told.len() == MOST_TOLD {
         told.clear();
     }
@@ -89,7 +108,8 @@ pub(super) fn tell_of_lapse(rt: &mut Runtime<impl Host>, task: TaskId, node: Pee
 
 /// The tasks that have come here in its place, and have yet to start, go back to their owners.
 pub fn note_return_of(rt: &mut Runtime<impl Host>, name: &str) {
-    rt.owner.lapses.0.retain(|(_, lapsed)| **lapsed != *name);
+    rt.owner.lapses.awaited.remove(name);
+    rt.owner.lapses.told.retain(|(_, lapsed)| **lapsed != *name);
     let strays = rt.executor.iter().filter(|(_, attempt)| {
         let options = &attempt.spec.call.options;
         options.node.as_deref() == Some(name)

@@ -146,7 +146,8 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
             }
         }
         Choice::Later | Choice::Impossible(_) => {
-            _ = rt.timers.set(Alarm::Unplaceable(task), rt.now + JOIN_PATIENCE)
+            pins::note_unplaced(rt, task);
+            rt.timers.set(Alarm::Unplaceable(task), rt.now + JOIN_PATIENCE);
         }
     }
 }
@@ -159,7 +160,7 @@ pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };
-    owned.avoided.get_or_insert_default().has_awaited_node = true;
+    owned.avoided.iter_mut().for_each(|avoided| avoided.forgive_failed_starts());
     match choice::choose(rt, &rt.owner.tasks[&task]) {
         Choice::Impossible(why) => tasks::fail(rt, task, Outcome::Failed(Failure::Refused, why)),
         Choice::Node(_) | Choice::Any | Choice::Later => rt.owner.unblocked.push_back(task),

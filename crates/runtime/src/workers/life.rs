@@ -80,7 +80,9 @@ fn retire_in_turn(rt: &mut Runtime<impl Host>, id: WorkerId) {
 
 pub fn retire_some(rt: &mut Runtime<impl Host>) {
     while let Some(&id) = rt.workers.to_retire.front() {
-        if rt.workers.get(&id).is_some_and(|it| it.life == Life::Draining) && !take_turn(rt, id, None) {
+        if rt.workers.get(&id).is_some_and(|it| it.life == Life::Draining)
+            && !take_turn(rt, (rt.me, false), id, None)
+        {
             rt.timers.set(Alarm::Exits, rt.now + NEXT_TURN);
             return;
         }

@@ -22,6 +22,9 @@ const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
 /// A launch that waits for a paused task does so for this long after the resume.
 const TWIN_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The longest that a task waits for the lost node that it names.
+const PIN_PATIENCE: Duration = Duration::from_secs(2);
+
 /// A run's latest `get` or `wait`.
 #[derive(Default)]
 pub struct Wait {
@@ -228,9 +231,8 @@ impl Oracle {
         let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]), since);
         let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
         // A task waits for the lost node that it names, with no debugger too.
-        cost > lead / 2
-            || self.evicted.contains(&self.runs[run].peer)
-            || self.names_lost_node(fast, launch.at)
+        let wait = if self.names_lost_node(fast, launch.at) { PIN_PATIENCE } else { Duration::ZERO };
+        cost + wait > lead / 2 || self.evicted.contains(&self.runs[run].peer)
     }
 
     /// The result takes longer than the timeout. Only a stall of the waiter can give it the time to come.

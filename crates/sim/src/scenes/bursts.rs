@@ -1,13 +1,16 @@
-//! A node of one slot, whose many paused tasks are all let go at once.
+//! A node of one slot, where a session has very much to do at once.
 
 use std::time::Duration;
 
 use hopstep_protocol::WorkerId;
-use hopstep_protocol::debug::{Command, FromTracer, Motion, StepId, StopId, ToTracer};
+use hopstep_protocol::debug::{
+    Command, FromTracer, Marker, Motion, Notice, Paused, Reason, Remark, SessionRoute, StepId, StopId,
+    ToTracer,
+};
 use hopstep_protocol::worker::ToWorker;
 
-use super::SECOND;
 use super::executor::Scene;
+use super::{NODE, SECOND, SESSION};
 
 const COUNT: usize = 100;
 const TICK: Duration = Duration::from_millis(5);
@@ -115,5 +118,66 @@ fn a_sessions_idle_workers_exit_in_turn() {
         assert_eq!(woken.len(), exits + 1);
         crowd.scene.node.on_worker_exit(woken[exits], "exit code 0");
         crowd.pass(TICK);
+    }
+}
+
+#[test]
+fn a_task_that_pauses_again_has_ended_its_turn() {
+    let mut crowd = Crowd::new();
+    crowd.order(0, Motion::Continue);
+    crowd.scene.pass(Duration::from_micros(100));
+    let (worker, stop) = crowd.stops[0];
+    crowd.scene.tracer_says(worker, FromTracer::Resumed(stop));
+    let (stop, (step, frames, args, call)) = (StopId { serial: 2, ..stop }, Default::default());
+    let paused = Paused { stop, reason: Reason::Hardcoded, step, frames, args, call };
+    crowd.scene.tracer_says(worker, FromTracer::Paused(paused));
+    crowd.order(1, Motion::Continue);
+    assert_eq!(crowd.woken().len(), 2);
+}
+
+#[test]
+fn a_silent_session_with_many_pauses_gets_no_more_tasks_started() {
+    let Crowd { mut scene, .. } = Crowd::new();
+    let has_started =
+        |scene: &Scene| scene.node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_)));
+    scene.node.host.unanswered.insert(SESSION, SECOND);
+    scene.send_with(Marker::new(SessionRoute { session: SESSION, via: NODE }));
+    scene.pass(SECOND);
+    assert!(!has_started(&scene));
+    scene.node.host.unanswered.clear();
+    scene.pass(2 * SECOND);
+    assert!(has_started(&scene));
+}
+
+#[test]
+fn a_logpoints_lines_do_not_pile_up_for_a_slow_session() {
+    let mut scene = Scene::new();
+    let (worker, StopId { ticket, .. }) = scene.pause_a_task();
+    for backlog in [0, 1 << 30, 1 << 30, 0] {
+        scene.node.host.backlog = backlog;
+        let remark = Remark::Logged { point: 1, text: "line".into() };
+        scene.tracer_says(worker, FromTracer::Remark { ticket, remark });
+    }
+    let remarks =
+        scene.notices().filter_map(|it| if let Notice::Remark(_, it) = it { Some(it) } else { None });
+    let remarks = Vec::from_iter(remarks);
+    assert!(matches!(remarks[..], [Remark::Logged { .. }, Remark::CannotStop(_), Remark::Logged { .. }]));
+}
+
+#[test]
+fn production_does_not_wait_behind_an_engineers_own_tasks() {
+    for let_go in WAYS {
+        let mut scene = Scene::new();
+        let own = Marker { is_own: true, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) };
+        let pause_own = |_| {
+            scene.send_with(own.clone());
+            scene.pause_what_was_sent()
+        };
+        let mut stops = Vec::from_iter((1..COUNT).map(pause_own));
+        stops.push(scene.pause_a_task());
+        scene.node.host.are_workers_computing = true;
+        let mut crowd = Crowd { scene, stops };
+        let_go(&mut crowd);
+        assert_eq!(crowd.woken(), [crowd.stops[0].0, crowd.stops[COUNT - 1].0]);
     }
 }

@@ -92,7 +92,7 @@ impl Scene {
         self.pause_what_was_sent()
     }
 
-    fn pause_what_was_sent(&mut self) -> (WorkerId, StopId) {
+    pub fn pause_what_was_sent(&mut self) -> (WorkerId, StopId) {
         self.command(Command::Configure(Config { version: 1, ..Config::default() }));
         let (worker, ticket) = self.offered();
         self.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());

@@ -1,8 +1,10 @@
 //! A client whose tasks name a node that is lost, and comes back.
 
+use std::time::Duration;
+
 use hopstep_protocol::peer::{Leeway, Message, Run, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, ToWorker};
-use hopstep_protocol::{JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::executor::Scene;
@@ -71,15 +73,45 @@ fn a_lapse_is_told_once_and_ends_for_the_tasks_that_are_still_queued() {
     assert_eq!(times_told(&client), 1);
 }
 
-#[test]
-fn once_a_pin_has_lapsed_the_next_task_does_not_wait() {
-    let mut client = client_with_tasks(1);
-    pass(&mut client, 2);
+fn launch_another(client: &mut Runtime<SimHost>, deadline: Option<Duration>) {
     let mut call = call(Mint::new(CLIENT, WorkerId(1)).task(1));
-    call.options.node = Some("named".into());
+    (call.options.node, call.options.deadline) = (Some("named".into()), deadline);
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }));
     client.settle();
-    assert_eq!((sent_to(&client, NODE), times_told(&client)), (2, 1));
+}
+
+#[test]
+fn only_the_first_tasks_wait_even_if_they_are_given_up() {
+    let mut client = client_with_tasks(1);
+    client.on_worker(
+        WorkerId::CLIENT,
+        FromWorker::Cancel(Mint::new(CLIENT, WorkerId::CLIENT).task(1).result(0)),
+    );
+    pass(&mut client, 2);
+    launch_another(&mut client, None);
+    assert_eq!((sent_to(&client, NODE), times_told(&client)), (1, 1));
+}
+
+#[test]
+fn a_task_with_a_short_deadline_does_not_wait() {
+    let mut client = client_with_tasks(0);
+    launch_another(&mut client, Some(SECOND));
+    assert_eq!((sent_to(&client, NODE), times_told(&client)), (1, 1));
+}
+
+#[test]
+fn a_retry_asks_again_a_node_that_could_not_start_it() {
+    let mut client = client_with_tasks(0);
+    client.on_member(&named(SECOND_LIFE, true));
+    launch_another(&mut client, None);
+    client.on_member(&named(SECOND_LIFE, false));
+    client.settle();
+    let (task, verdict) = (Mint::new(CLIENT, WorkerId(1)).task(1), Verdict::Declined(Failure::Crashed));
+    client.on_message(NODE, Message::Done { task, attempt: 2, verdict, transfer: Default::default() });
+    client.settle();
+    assert_eq!(sent_to(&client, NODE), 1);
+    pass(&mut client, 2);
+    assert_eq!(sent_to(&client, NODE), 2);
 }
 
 #[test]
