@@ -10,6 +10,6 @@ Subject: Workers and their processes
 
 **Not chosen.** A descriptor for each attribute that differs would also serve awaits, but every reader of `vars(cls)` would meet it. A copy of the class for each launch breaks `isinstance`.
 
-**Left.** The classes are put back after `get`, `wait` and the like, but not after an `await` or a future's `result()`.
+**Left.** The classes are put back after `get`, `wait`, an awaited ref and a future's `result()`. A task that runs on while it holds an unfinished future has freed its slot, so a neighbour can begin beside it, and the two still have one class.
 
 **Test.** `tests/runtime/test_task_contexts.py`.

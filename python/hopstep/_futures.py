@@ -254,7 +254,11 @@ class Future(concurrent.futures.Future[T]):
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         self._look()
-        return super().exception(self._await(timeout))
+        try:
+            return super().exception(self._await(timeout))
+        finally:
+            if neighbours := sys.modules.get("hopstep._pickles._neighbours"):
+                neighbours.resume()
 
 
 def future_of(ref: "_core.ObjectRef[T]") -> "concurrent.futures.Future[T]":

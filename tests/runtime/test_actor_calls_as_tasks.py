@@ -110,3 +110,36 @@ def test_a_calls_threads_have_its_labels(run, define):
         print(hopstep.get(desk.route.options(labels={{"order": order}}).remote()))
     """
     assert run(text) == "{'order': 'a'}\n{'order': 'b'}\n"
+
+
+TARIFF = """
+    import decimal
+    class Tariff:
+        RATE, uses = 0, []
+        def price(self):
+            self.uses.append(1)
+            return f"{self.RATE}/{len(self.uses)}"
+    @hopstep.remote
+    class Desk:
+        def price(self, tariff):
+            return tariff.price()
+    desk, old = Desk.remote(), hopstep.put(Tariff())
+    made = hopstep.remote(lambda: Tariff()).remote()
+"""
+
+
+@pytest.mark.parametrize(
+    ("kind", "given"),
+    [
+        ("decimal.Decimal", "Tariff()"),
+        ("int", "hopstep.put(Tariff())"),
+        ("int", "old"),
+        ("int", "made"),
+    ],
+)
+def test_a_call_has_the_clients_latest_class_settings(run, kind, given):
+    text = f"""{TARIFF}
+    for Tariff.RATE in map({kind}, "121"):
+        print(said(desk.price.remote({given})), end=" ")
+    """
+    assert run(text) == "1/1 2/2 1/3 "

@@ -43,3 +43,25 @@ def test_what_a_task_derives_or_wraps_keeps_the_scripts_annotations(shared_clust
         print(*hopstep.get(look.remote()))
     """)
     assert run_script(script, cluster=shared_cluster).stdout == "km total km return\n"
+
+
+def test_a_task_tells_apart_the_classes_of_two_runs(shared_cluster, write_script):
+    daily = """
+        import sys, hopstep
+        RATE = int(sys.argv[1])
+        class Quote:
+            def price(self):
+                return 10 * RATE
+        print(hopstep.submit(lambda: Quote()).id)
+    """
+    daily = write_script(daily, "daily.py")
+    ids = [run_script(daily, it, cluster=shared_cluster).stdout.strip() for it in "232"]
+    script = write_script("""
+        import sys, hopstep
+        @hopstep.remote
+        def compare(ids):
+            quotes = [hopstep.job(it).result() for it in ids]
+            return *(it.price() for it in quotes), type(quotes[0]) is type(quotes[2])
+        print(*hopstep.get(compare.remote(sys.argv[1:])))
+    """)
+    assert run_script(script, *ids, cluster=shared_cluster).stdout == "20 30 20 True\n"

@@ -72,14 +72,23 @@ def test_a_shared_task_and_its_child_have_the_variables_of_its_launch(write_scri
     assert run_script(script).stdout == "aaEUR bbEUR ccEUR ccEUR ddEUR ddEUR\n"
 
 
-@pytest.mark.parametrize("tariff", ["given", "Tariff"])
-def test_a_shared_task_has_its_own_class_settings_after_a_wait(write_script, tariff):
+@pytest.mark.parametrize(
+    ("tariff", "wait"),
+    [
+        ("given", "hopstep.get(ref)"),
+        ("Tariff", "hopstep.get(ref)"),
+        ("given", "await ref"),
+        ("given", "ref.future().result()"),
+    ],
+)
+def test_a_shared_task_has_its_own_class_settings_after_a_wait(write_script, tariff, wait):
     script = write_script(f"""{SHARED}
     class Tariff:
         RATE = 0
     @hopstep.remote(shares_process=True)
-    def price(number, given):
-        hopstep.get(meet.remote(FOLDER, number))
+    {"async " * ("await" in wait)}def price(number, given):
+        ref = meet.remote(FOLDER, number)
+        {wait}
         return {tariff}.RATE
     print(*hopstep.get([price.remote(Tariff.RATE, Tariff()) for Tariff.RATE in range(6)]))
     """)

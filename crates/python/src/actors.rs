@@ -7,6 +7,7 @@ use pyo3::exceptions::PyPermissionError;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
+use crate::definitions::Definitions;
 use crate::function::RemoteFunction;
 use crate::link::{Caller, Port, Slot};
 use crate::pickling::{self, Received};
@@ -238,6 +239,9 @@ impl Method {
         self.signature.get().check_signature(args, kwargs)?;
         let invocation = launch::Invocation { function: self.signature.bind(py), options, args, kwargs };
         let (mut pickled, refs) = invocation.pickle_arguments(None)?;
+        if let Some(changes) = Definitions::default().and(&refs).changes(py)? {
+            pickled = invocation.pickle_arguments(Some(changes))?.0;
+        }
         let deps = refs.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
         let (task, code) = (caller.new_id(options.returns), BlobId([0; 16]));
         let function = Function { group: code, index: 0 };

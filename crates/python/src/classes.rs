@@ -101,9 +101,8 @@ pub fn changes_given(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
 
 /// For the load of a task's own arguments.
 pub fn in_arguments<T>(load: impl FnOnce() -> T) -> T {
-    IS_IN_ARGUMENTS.set(true);
-    let loaded = load();
-    IS_IN_ARGUMENTS.set(false);
+    let (outer, loaded) = (IS_IN_ARGUMENTS.replace(true), load());
+    IS_IN_ARGUMENTS.set(outer);
     loaded
 }
 

@@ -240,6 +240,8 @@ impl Caller {
         message: FromWorker,
         callback: Bound<'_, PyAny>,
     ) -> PyResult<()> {
+        // It notes them now, as a neighbour may begin from here on.
+        crate::classes::keeping(callback.py(), || Ok(()))?;
         let ticket = self.live_ticket(callback.py())?;
         let callback = callback.unbind();
         match &self.link.port {

@@ -7,8 +7,8 @@ import io
 import pickle
 from typing import Any
 
-from hopstep import _core
-from hopstep._pickles import _constants, _pickler, _script_globals
+from hopstep import _context, _core
+from hopstep._pickles import _constants, _pickler, _renewals, _script_globals
 
 
 class _Pickler(_pickler.Pickler):
@@ -73,7 +73,11 @@ def _load(
     constants: _constants.Changes | None = None,
 ) -> None:
     """A job that was saved earlier has no `constants`."""
-    if turn := _core.turn():
+    if _context.actors_class:
+        _renewals.expect(constants or {})
+        if pickled:
+            pickle.loads(pickled)
+    elif turn := _core.turn():
         if pickled:
             pickle.loads(pickled)
         turn.changes = _Given(pickled, refs, refusals, constants)

@@ -19,12 +19,14 @@ class _Had(NamedTuple):
 
 def note() -> list[_Had]:
     """As a task begins to wait."""
-    classes = (it for reference in _classes._copies.keyrefs() if (it := reference()) is not None)
-    return [
-        _Had(cls, _classes._contents(cls), copy.sent, copy.holder() if copy.holder else None)
-        for cls in classes
-        if (copy := _classes._copies[cls]).turn == _core.turns_begun()
-    ]
+    had: dict[type, _Had] = vars(_core.turn()).setdefault("had", {})
+    for cls in [it for ref in _classes._copies.keyrefs() if (it := ref()) is not None]:
+        copy = _classes._copies[cls]
+        # A neighbour may have begun already, if the task awaits something else too.
+        if copy.sent is had[cls].sent if cls in had else copy.turn == _core.turns_begun():
+            holder = copy.holder() if copy.holder else None
+            had[cls] = _Had(cls, _classes._contents(cls), copy.sent, holder)
+    return [*had.values()]
 
 
 def put_back(had: list[_Had]) -> None:
@@ -32,4 +34,10 @@ def put_back(had: list[_Had]) -> None:
         copy = _classes._copies[cls]
         if copy.sent is not sent and not (holder and copy.holder and copy.holder() is holder):
             _classes._replace(cls, contents, holder)
-        copy.turn = _core.turns_begun()
+        copy.turn, copy.sent = _core.turns_begun(), sent
+
+
+def resume() -> None:
+    """After a wait that was not the runtime's."""
+    if (turn := _core.turn()) and (had := vars(turn).get("had")):
+        put_back([*had.values()])

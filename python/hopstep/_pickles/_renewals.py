@@ -5,13 +5,39 @@ attribute is replaced only if it has come different from last time, and the acto
 """
 
 import marshal
+import threading
 import weakref
 from collections.abc import Iterator
 from types import CodeType, FunctionType
 from typing import Any
 
+from cloudpickle import cloudpickle
+
+from hopstep import _core
+from hopstep._pickles import _constants
+
 # The digest of each attribute as it last came.
 _given: weakref.WeakKeyDictionary[type, dict[str, object]] = weakref.WeakKeyDictionary()
+_this_thread = threading.local()
+
+
+class _Call:
+    def __init__(self, task: str) -> None:
+        self.task, self.renewed = task, weakref.WeakSet[type]()
+        self.constants: _constants.Changes = {}
+
+
+def _this_call() -> _Call:
+    """The one whose arguments this thread is loading."""
+    call, task = getattr(_this_thread, "call", None), _core.current().task_id
+    if call is None or call.task != task:
+        _this_thread.call = call = _Call(task)
+    return call
+
+
+def expect(constants: _constants.Changes) -> None:
+    """Before the values of a call's refs, which may be older."""
+    _this_call().constants = constants
 
 
 def note(cls: type, attributes: dict[str, Any]) -> None:
@@ -19,8 +45,13 @@ def note(cls: type, attributes: dict[str, Any]) -> None:
 
 
 def renew(cls: type, attributes: dict[str, Any]) -> None:
-    given = _given.setdefault(cls, {})
-    for name, value in attributes.items():
+    """As in a task, the first pickle of it counts, with the client's newer numbers."""
+    call, given = _this_call(), _given.setdefault(cls, {})
+    if cls in call.renewed:
+        return
+    call.renewed.add(cls)
+    newer = call.constants.get(cloudpickle._get_or_create_tracker_id(cls), {})
+    for name, value in (attributes | {k: v for k, v in newer.items() if v is not ...}).items():
         if name == "__del__" or (name[:2] == "__" and type(value) is not FunctionType):
             continue
         digest, before = _digest(value, set()), given.get(name, ...)
@@ -32,7 +63,7 @@ def renew(cls: type, attributes: dict[str, Any]) -> None:
 
 
 def _digest(value: Any, seen: set[int]) -> object:
-    """Of built-in data, or of a script's function with its globals. `None` for anything else."""
+    """Of data, or of a script's function with its globals. `None` if there can be none."""
     if isinstance(value, staticmethod | classmethod):
         value = value.__func__
     elif type(value) is property:
@@ -42,7 +73,9 @@ def _digest(value: Any, seen: set[int]) -> object:
             # Later versions depend on reference counts.
             return hash(marshal.dumps(value, 2))
         except ValueError:
-            return None
+            from hopstep._modules._fingerprint import fingerprint
+
+            return _core.load_apart(lambda: fingerprint(value))
     names = value.__globals__
     if id(value) in seen or names.get("__name__") != "__main__":
         return None

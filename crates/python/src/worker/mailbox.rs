@@ -225,7 +225,9 @@ impl Letter {
             is_over: AtomicBool::new(false),
         };
         CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (served,))?;
-        let (mut args, kwargs) = task::load_arguments(instance.py(), &mut self.inputs, |_, _, _| ())?;
+        // The values of its refs may renew the script's classes too.
+        let load = || task::load_arguments(py, &mut self.inputs, |_, _, _| ());
+        let (mut args, kwargs) = crate::classes::in_arguments(load)?;
         let method = match self.name().rsplit('.').next().unwrap_or_default() {
             name @ ("__ray_ready__" | "__ray_terminate__") => {
                 crate::imported!(instance.py(), "hopstep._workers._actors", "BUILT_IN")?.get_item(name)?
