@@ -8,10 +8,12 @@ Subject: Actors and resources
 
 **Fix.** As a task ends, or returns a call's ref, its node tells the actor's, which then runs those calls even after that node's eviction. For a returned ref it keeps the answer for 15 s, and the reader has a second loan that names it. It gives the answer out only after the eviction, since a live owner may still cancel or retry the call.
 
+At first the node was named only in the result, and the fix worked by luck: a task's first call is often returned before its node knows where the actor is. So borrowers are also told when the call is sent, and as they come.
+
 **Not chosen.** Holding the task's result until its calls end deadlocks a call that waits for the reader. Running every evicted caller's calls would repeat more of those that a retry makes again. Passing calls on as tasks needs a claim on the mailbox by each later owner, and was too large for now.
 
 **Cost.** One message for each call that is unanswered as its task ends. A plain task pays one test of an empty set.
 
-**Left.** Calls that had not reached the actor's node are lost as before, and so are debugged ones. Only the first reader gets the second loan, so a ref that is returned through two nodes is not covered.
+**Left.** Calls that had not reached the actor's node are lost as before, and so are debugged ones.
 
 **Test.** `tests/runtime/test_calls_of_ended_tasks.py`.

@@ -4,6 +4,7 @@ import atexit
 import fcntl
 import os
 import sys
+import threading
 import time
 
 import pytest
@@ -138,4 +139,19 @@ def test_its_end_interrupts_the_methods_on_its_threads(cluster, tmp_path):
     ledger.stall.remote(tmp_path)
     eventually((tmp_path / "began").exists)
     ledger.apply.remote(hopstep.actor.exit_actor)
+    eventually(lambda: not is_running(pid), 30)
+
+
+def test_a_thread_that_never_ends_keeps_back_no_exit_handler(cluster, tmp_path):
+    till = Till.options(max_restarts=1).remote(tmp_path / "total")
+    get([till.add.remote(5), till.apply.remote(lambda: threading.Timer(600, int).start())])
+    hopstep.wait([till.apply.remote(sys.exit)])
+    assert get(till.add.remote(1), timeout=45) == 6
+
+
+def test_kill_ends_a_process_that_is_in_its_exit_handlers(cluster, tmp_path):
+    till = Till.options(max_restarts=1).remote(tmp_path / "total", 600)
+    pid = get(till.apply.remote(os.getpid))
+    hopstep.wait([till.apply.remote(sys.exit)])
+    hopstep.kill(till)
     eventually(lambda: not is_running(pid), 30)

@@ -78,6 +78,8 @@ def test_a_saved_job_refuses_a_handle_however_it_comes_unless_it_can_find_the_ac
             submit()
     named = Ledger.options(name="rates").remote(7)
     assert [submit().result() for submit in submits(named)] == [[7], [7]]
+    by_a_task = hopstep.remote(lambda: [submit().result() for submit in submits(named)])
+    assert get(by_a_task.remote()) == [[7], [7]]
 
 
 @pytest.mark.parametrize("plain", [Prices, AsyncPrices], ids=["threads", "async"])

@@ -47,3 +47,19 @@ def test_a_task_that_feeds_a_slow_actor_is_held_back(make_cluster, tmp_path):
     assert not (tmp_path / "sent44").exists()
     (tmp_path / "go").touch()
     get(feeder, timeout=PATIENCE)
+
+
+def test_a_ref_may_be_returned_twice_and_before_its_actor_has_started(make_cluster, tmp_path):
+    cluster = make_cluster(4, node="n0")
+    ledger = Ledger.options(node="n1").remote(hopstep.remote(await_file).remote(tmp_path / "start"))
+    other, keeper = Ledger.options(node="n1").remote(), Ledger.options(node="n2").remote()
+    order = hopstep.remote(node="n2")(lambda: ledger.stall.remote(tmp_path))
+    refs = get([order.remote(), hopstep.remote(node="n3")(lambda: get(order.remote())).remote()])
+    (tmp_path / "start").touch()
+    eventually((tmp_path / "began").exists, PATIENCE)
+    # This takes the same channels, behind all that was said of the calls.
+    get(keeper.apply.remote(lambda: get(other.read.remote())))
+    cluster.kill("n2")
+    eventually(lambda: "n2" not in hopstep.nodes(), PATIENCE)
+    (tmp_path / "go").touch()
+    assert get(refs, timeout=PATIENCE) == [None, None]

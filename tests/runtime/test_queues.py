@@ -1,6 +1,8 @@
 """`Queue` loses no item and changes none, and a pool's map gives only its own results."""
 
 import asyncio
+import copy
+import threading
 
 import numpy
 import pytest
@@ -134,3 +136,21 @@ def test_a_value_whose_call_raises_costs_no_other_result(cluster):
     with pytest.raises(ZeroDivisionError):
         pool.get_next()
     assert [pool.get_next(), pool.get_next(), pool.has_next()] == [4, 2, False]
+
+
+def test_shutdown_waits_for_a_consumer_whose_item_has_come(cluster):
+    async def story():
+        taking = asyncio.create_task(queue.get_async())
+        while not await asyncio.to_thread(count_waiters, queue):
+            pass
+        queue.put("last")
+        closing = threading.Thread(target=copy.copy(queue).shutdown, args=(False, PATIENCE))
+        closing.start()
+        # This loop is busy, so the item stays where it is.
+        closing.join(0.5)
+        item = await taking
+        closing.join()
+        return item
+
+    queue = Queue()
+    assert asyncio.run(story()) == "last"

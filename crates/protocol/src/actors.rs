@@ -227,6 +227,8 @@ pub enum ActorMessage {
     InDoubt(TaskId),
     /// Executor to caller, ahead of the verdicts of calls that may be sent again: no later one is taken before an `Open`.
     Shut(TaskId),
+    /// A call's owner to a borrower of its result: turn to this node if I am lost.
+    Keeper(ObjectId, PeerId),
     /// Caller to executor: run this call even if I am evicted.
     Bequeath {
         call: TaskId,

@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hopstep_protocol::actors::ActorRequest;
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::saved::{JobState, Naming, clipped};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
@@ -140,6 +141,12 @@ impl Invocation<'_, '_> {
             && pickled.refs.iter().any(|it| it.get().is_handle.load(Relaxed))
         {
             return Err(refuse_handle());
+        }
+        if JobId(task).client().is_none() {
+            // A function outlasts its calls here, and the node may have forgotten which of its refs are handles.
+            for handle in shipped.captured_refs().iter().filter(|it| it.get().is_handle.load(Relaxed)) {
+                caller.link.note(FromWorker::Actors(Box::new(ActorRequest::Hold(handle.get().id.0))));
+            }
         }
         let mut args = pickled.take_payload();
         // Last, as pickling can import modules, and shows what the task can reach.

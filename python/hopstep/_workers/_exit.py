@@ -4,19 +4,23 @@ import contextlib
 import gc
 import io
 import os
+import signal
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
+from hopstep import _context
 from hopstep._files import handlers, leaving, tables
 from hopstep._modules import _leaving, _restore
 from hopstep._pickles import _removals
 from hopstep._workers import _importer
 
+# An actor's thread often never ends. Its exit handlers and its successor must not wait for that.
+_ACTORS_THREADS_SECONDS = 10
 # Freeing one would finalise it again.
 _finalised: list[object] = []
 
@@ -26,8 +30,24 @@ def await_threads() -> None:
     _await_callbacks()
     # Both waits share one limit, as a node that is stopping must leave time for the exit handlers.
     spent = time.monotonic() - began
-    threading._shutdown()  # type: ignore[attr-defined]
+    with _limit(_ACTORS_THREADS_SECONDS) if _context.is_actor else contextlib.nullcontext():
+        threading._shutdown()  # type: ignore[attr-defined]
     _await_callbacks(spent=spent, is_last=True)
+
+
+@contextlib.contextmanager
+def _limit(seconds: float) -> Iterator[None]:
+    def give_up(*_: object) -> NoReturn:
+        raise TimeoutError
+
+    before = signal.signal(signal.SIGALRM, give_up)
+    with contextlib.suppress(TimeoutError):
+        signal.setitimer(signal.ITIMER_REAL, seconds)
+        try:
+            yield
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+    signal.signal(signal.SIGALRM, before or signal.SIG_DFL)
 
 
 def _await_callbacks(**options: object) -> None:

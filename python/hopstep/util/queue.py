@@ -30,7 +30,7 @@ class _Line:
         self._count = count
         self._waiters: OrderedDict[asyncio.Future[None], None] = OrderedDict()
         # Those that were woken, and have yet to come.
-        self._expected = 0
+        self.expected = 0
         self._reminder: asyncio.TimerHandle | None = None
 
     async def wait(self, timeout: float | None) -> float | None:
@@ -46,18 +46,18 @@ class _Line:
         return timeout and max(0, timeout - (loop.time() - began)) if turn.done() else 0
 
     def note_served(self, count: int) -> None:
-        self._expected = max(0, self._expected - count)
+        self.expected = max(0, self.expected - count)
 
     def wake(self) -> None:
-        while self._waiters and self._expected < self._count():
+        while self._waiters and self.expected < self._count():
             self._waiters.popitem(last=False)[0].set_result(None)
-            self._expected += 1
+            self.expected += 1
         if self._waiters and self._count() > 0 and not self._reminder:
             self._reminder = asyncio.get_running_loop().call_later(_TURN_SECONDS, self._remind)
 
     def _remind(self) -> None:
         """Those that are expected may never come."""
-        self._reminder, self._expected = None, 0
+        self._reminder, self.expected = None, 0
         self.wake()
 
 
@@ -75,6 +75,11 @@ class _Items:
 
     async def await_room(self, timeout: float | None) -> float | None:
         return await self._putters.wait(timeout)
+
+    async def await_takers(self) -> None:
+        """Those who were waiting when an item came have yet to fetch it."""
+        while self._parcels and self._getters.expected:
+            await asyncio.sleep(_TURN_SECONDS)
 
     def put(self, parcels: list[_Parcel]) -> bool:
         if 0 < self._maxsize < self.size() + len(parcels):
@@ -251,6 +256,6 @@ class Queue:
         """Ends the queue's actor. Without `force`, the calls that were made before come first."""
         if self.actor is not None:
             if not force:
-                _core.wait([self.actor.size.remote()], timeout=grace_period_s)
+                _core.wait([self.actor.await_takers.remote()], timeout=grace_period_s)
             actor.kill(self.actor)
         self.actor = None

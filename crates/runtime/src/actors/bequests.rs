@@ -66,20 +66,33 @@ pub fn keeper_of(rt: &mut Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
     let call = rt.objects.get(&id).filter(|it| it.outcome.is_none() && !rt.me.is_guest())?.task?;
     let owned = rt.owner.get(&call)?;
     let actor = owned.spec.call.options.callee()?;
-    let node = owned.peer().or_else(|| routes::node_of(rt, actor))?;
+    let node = owned.peer().or_else(|| routes::node_of(rt, actor));
     bequeath(rt, call, true);
-    Some(node).filter(|node| *node != rt.me)
+    node.filter(|node| *node != rt.me)
 }
 
 fn bequeath(rt: &mut Runtime<impl Host>, call: TaskId, keeps_answer: bool) {
     let before = rt.actors.bequests.left.get(&call).copied();
     if before < Some(keeps_answer) {
         rt.actors.bequests.left.insert(call, keeps_answer);
-        note_sent(rt, call);
+        tell_keeper(rt, call);
     }
 }
 
-pub(super) fn note_sent(rt: &mut Runtime<impl Host>, call: TaskId) {
+/// Its ref may have been returned before the actor's node was known.
+pub(super) fn note_sent(rt: &mut Runtime<impl Host>, call: TaskId, node: PeerId) {
+    tell_keeper(rt, call);
+    let owned =
+        rt.owner.get(&call).filter(|_| rt.actors.bequests.left.get(&call) == Some(&true) && node != rt.me);
+    for id in Vec::from_iter(owned.into_iter().flat_map(|it| it.spec.call.results())) {
+        let readers = rt.objects.loans().iter().filter(|(_, loans)| loans.contains_key(&id));
+        for reader in BTreeSet::from_iter(readers.map(|(reader, _)| *reader)) {
+            send(rt, reader, ActorMessage::Keeper(id, node));
+        }
+    }
+}
+
+fn tell_keeper(rt: &mut Runtime<impl Host>, call: TaskId) {
     if let Some(&keeps_answer) = rt.actors.bequests.left.get(&call)
         && let Some(node) = rt.owner.get(&call).and_then(|owned| owned.peer()).filter(|node| *node != rt.me)
     {
@@ -127,8 +140,15 @@ pub(super) fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdic
     give_out(rt, call);
 }
 
-/// A reader has lost the ref's owner, and turns here.
-pub fn note_borrower(rt: &mut Runtime<impl Host>, id: ObjectId) {
+/// The reader has the ref at second hand and comes to its owner, or has lost that and turns to its keeper.
+pub fn note_borrower(rt: &mut Runtime<impl Host>, reader: PeerId, id: ObjectId) {
+    if !rt.actors.bequests.left.is_empty()
+        && let Some(call) = rt.objects.get(&id).and_then(|it| it.task)
+        && rt.actors.bequests.left.get(&call) == Some(&true)
+        && let Some(node) = rt.owner.get(&call).and_then(|owned| owned.peer()).filter(|node| *node != rt.me)
+    {
+        send(rt, reader, ActorMessage::Keeper(id, node));
+    }
     let kept = rt.actors.bequests.kept.range(..=id.0).next_back();
     let kept =
         kept.filter(|(call, it)| call.origin == id.0.origin && id.0.serial - call.serial < it.returns.into());

@@ -6,7 +6,7 @@ use hopstep_protocol::actors::ActorMessage;
 use hopstep_protocol::{PeerId, TaskId, Ticket, WorkerId};
 
 use super::send;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, workers};
 
 /// The processes of instances that have their verdicts, each with the owners that wait for its exit.
 pub(super) type Exits = BTreeMap<WorkerId, (TaskId, Vec<PeerId>)>;
@@ -14,6 +14,14 @@ pub(super) type Exits = BTreeMap<WorkerId, (TaskId, Vec<PeerId>)>;
 pub(super) fn note_concluded(rt: &mut Runtime<impl Host>, instance: Ticket) {
     let attempt = &rt.executor[&instance];
     rt.actors.exits.extend(attempt.worker().map(|worker| (worker, (attempt.spec.call.task, Vec::new()))));
+}
+
+/// For `kill`, which waits for no exit handler.
+pub(super) fn cut_short(rt: &mut Runtime<impl Host>, asker: PeerId, actor: TaskId) {
+    let is_its =
+        |worker| !asker.is_guest() || rt.workers.get(worker).is_some_and(|it| it.profile.client == asker.0);
+    let exiting = rt.actors.exits.iter().filter(|(worker, (its, _))| *its == actor && is_its(*worker));
+    Vec::from_iter(exiting.map(|(worker, _)| *worker)).into_iter().for_each(|it| workers::kill(rt, it));
 }
 
 /// Sends `Stopped` once the actor has no process here that is exiting.

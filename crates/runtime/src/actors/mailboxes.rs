@@ -380,5 +380,8 @@ pub(super) fn stop(
         let why = if is_forced { lives::KILLED } else { "its maker has ended" };
         executor::give_up(rt, instance, Some(Verdict::Failed(failure, why.into())));
     }
+    if is_forced && !restarts {
+        exits::cut_short(rt, owner, actor);
+    }
     exits::tell_once_over(rt, owner, actor);
 }

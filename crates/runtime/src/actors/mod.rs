@@ -42,8 +42,8 @@ pub struct Actors {
     heirs: heirs::Heirs,
     exits: exits::Exits,
     bequests: bequests::Bequests,
-    /// The handles here that a process has had as such, and whether the registrar has found each. Not all have a route.
-    handles: BTreeMap<TaskId, bool>,
+    /// The handles here that a process has had as such. Not all have a route.
+    handles: BTreeSet<TaskId>,
     /// The routes that lead to a `Queue`.
     queues: BTreeSet<TaskId>,
     /// The actors that are owned here, by the attempt that made each.
@@ -186,6 +186,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
             lenders::turn_to_client(rt, from, object, client, gateway)
         }
         ActorMessage::Bequeath { call, keeps_answer } => bequests::take(rt, from, call, keeps_answer),
+        ActorMessage::Keeper(object, node) => crate::objects::name_other_owner(rt, object, from, node),
         ActorMessage::Shut(actor) => routes::note_shut(rt, from, actor),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
@@ -259,20 +260,32 @@ pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
 }
 
 /// What a borrower gets if it fetches a handle's ref. No pickle begins so.
-pub const NO_VALUE: Outcome =
-    Outcome::Value(Payload { bytes: bytes::Bytes::from_static(b"\0actor"), refs: Vec::new() });
+const NO_VALUE: Outcome = marker(b"\0actor");
+/// The same for a named or detached actor, whose handle works with no lender.
+const NO_VALUE_BUT_FINDABLE: Outcome = marker(b"\0findable actor");
+
+const fn marker(bytes: &'static [u8]) -> Outcome {
+    Outcome::Value(Payload { bytes: bytes::Bytes::from_static(bytes), refs: Vec::new() })
+}
 
 /// It has no value to lose, though it may read as lost once its owner has gone.
 pub fn was_held_as_handle(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
-    rt.actors.handles.contains_key(&id.0)
-}
-
-/// Whether the actor is known to be named or detached, so that its handle works with no lender.
-pub fn can_be_sought(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
-    rt.actors.handles.get(&actor) == Some(&true)
+    rt.actors.handles.contains(&id.0)
 }
 
 /// Nothing may wait for such a ref, or store it.
 pub fn is_handle(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
-    rt.actors.lives.contains_key(&id.0) || rt.objects.outcome(id) == Some(&NO_VALUE)
+    rt.actors.lives.contains_key(&id.0)
+        || rt.objects.outcome(id).is_some_and(|it| *it == NO_VALUE || *it == NO_VALUE_BUT_FINDABLE)
+}
+
+/// For a ref that `is_handle`.
+pub fn is_findable(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    let life = rt.owner.get(&id.0).and_then(|owned| owned.spec.call.options.life());
+    life.is_some_and(|it| it.is_detached || it.name.is_some())
+        || rt.objects.outcome(id) == Some(&NO_VALUE_BUT_FINDABLE)
+}
+
+pub fn value_of_handle(rt: &Runtime<impl Host>, id: ObjectId) -> Outcome {
+    if is_findable(rt, id) { NO_VALUE_BUT_FINDABLE } else { NO_VALUE }
 }

@@ -259,13 +259,9 @@ pub(super) fn take_found(
         if let Some((actor, _)) = rt.actors.names.seeks.remove(&seeker.1) {
             return routes::end_search(rt, actor);
         }
-        let Some(Search { worker, request, question, .. }) = rt.actors.names.searches.remove(&seeker.1)
-        else {
+        let Some(Search { worker, request, .. }) = rt.actors.names.searches.remove(&seeker.1) else {
             return;
         };
-        rt.actors
-            .handles
-            .extend(found.iter().filter(|_| question.is_some()).map(|(loan, _)| (loan.object.0, true)));
         found.iter().for_each(|(loan, _)| objects::grant(rt, worker, loan.object));
         answer(rt, worker, request, ActorReply::Handle(found.map(|(loan, class)| (loan.object.0, class))));
     } else if relayed.is_some() {

@@ -271,7 +271,7 @@ fn send_calls(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId, epoch: u
             send(rt, node, ActorMessage::CalledBy { actor, call: task, job });
         }
         owner::dispatch(rt, task, node);
-        bequests::note_sent(rt, task);
+        bequests::note_sent(rt, task, node);
     }
 }
 
@@ -295,7 +295,7 @@ pub(super) fn locate(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, a
 /// A node lends a client's ref in its own name. A handle may outlive that node, so its holder finds the client.
 pub(super) fn hold(rt: &mut Runtime<impl Host>, actor: TaskId) {
     if rt.objects.contains_key(&actor.result(0)) {
-        rt.actors.handles.entry(actor).or_default();
+        rt.actors.handles.insert(actor);
     }
     if !rt.me.is_guest() && lender(rt, actor).is_some_and(|lender| !lender.is_guest()) {
         rt.actors.routes.entry(actor).or_default();

@@ -173,9 +173,15 @@ fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// Answers `Borrow`, even for a freed ref, which then reads as lost. Loans left with other peers could form a cycle.
 pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
-    crate::actors::note_borrower(rt, id);
+    crate::actors::note_borrower(rt, to, id);
     lend(rt, to, id);
     rt.send(to, Message::Lent(id));
+}
+
+pub fn name_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId, other: PeerId) {
+    if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner == owner && other != rt.me) {
+        object.other_owner = Some(other);
+    }
 }
 
 pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {

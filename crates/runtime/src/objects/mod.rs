@@ -25,8 +25,8 @@ pub use self::copies::{
 pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
-    become_owner, borrow, lend, lend_directly, lend_to_child, prefer_to_draining, repay_lender,
-    settle_loans_with, switch_lender, take_loan, take_repayment, turn, turn_from_draining,
+    become_owner, borrow, lend, lend_directly, lend_to_child, name_other_owner, prefer_to_draining,
+    repay_lender, settle_loans_with, switch_lender, take_loan, take_repayment, turn, turn_from_draining,
 };
 pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,

@@ -371,7 +371,7 @@ fn resolved(rt: &mut Runtime<impl Host>, id: ObjectId, to: Recipient) -> Resolve
 
 pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     if crate::actors::is_handle(rt, id) {
-        let value = Resolved::new(crate::actors::NO_VALUE, None);
+        let value = Resolved::new(crate::actors::value_of_handle(rt, id), None);
         rt.send(to, Message::Value { object: id, value, transfer: Transfer::default() });
     } else if wait_for(rt, id, Waiter::Borrower(to)) {
         owner::note_needed(rt, id);

@@ -86,7 +86,11 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             continue;
         }
         if crate::actors::is_handle(rt, id) {
-            gathering.has_lent_handle |= !crate::actors::can_be_sought(rt, id.0);
+            gathering.has_lent_handle |= !crate::actors::is_findable(rt, id);
+            continue;
+        }
+        // A saved job's own handles have no owner until they are used.
+        if crate::actors::was_held_as_handle(rt, id) && rt.objects.outcome(id).is_some_and(is_lost) {
             continue;
         }
         if rt.objects.is_pending(id) {
