@@ -19,12 +19,12 @@ The last differs from the trial in what it does when it cannot tell. The trial r
 **Three parts.**
 
 - `closers.py` reads a handler's source, and that of the program's functions which it calls. One that only removes files is run as if tasks had left nothing, unless its own data has changed. So it removes the worker's scratch files and leaves shared ones to the client, and no task is refused for it.
-- `reach.py` and `state/held.rs` digest what it can get at, by contents. A library's object goes by its pickle, as pandas changes its insides on a read. A lock, a pool or an idle connection counts as `None`, so that a lazy getter is no change.
+- `reach.py` and `state/held.rs` digest what it can get at, by contents. A library's object goes by its pickle, as pandas changes its insides on a read. A lock, a pool or an idle connection counts as `None`, so that a lazy getter is no change. A first version raised for any other change, and so refused programs whose handler used boto3's client, loguru or cached pydantic settings. A logger now counts as empty. A change in a library's object that has `close` and no pickle, or a getter's new object, only makes the handler run. To allow that for any object with no pickle let Prometheus' counters be saved twice again.
 - `handlers.py` registers a `partial`, and changes that in place as the worker ends. A wrapper's frame would have hidden the handler from the older guards.
 
 A worker decides only once it has its first task, as an import may come ahead of that. A task that has raised keeps its own error, and a task in a shared process is not blamed for a neighbour's data. In both cases the handler runs, as it does for an actor's data.
 
-**Cost.** Each task of a program with such a handler pays for the digest, in proportion to the data in reach. Other programs pay nothing. A hand-written batch that was flushed at exit must now opt in, and so must a handler that reads a cached object which a task has filled. Jobs that 0.7.0 saved go on as they were.
+**Cost.** Each task of a program with such a handler pays for the digest, in proportion to the data in reach. Other programs pay nothing. A hand-written batch that was flushed at exit must now opt in, and so must a handler that reads a cached list or dict which a task has filled. Jobs that 0.7.0 saved go on as they were.
 
 **Measured.** A model's study of 90 programs went from 84 that hold to 87. One of the three left is a buffer that a handler appends, which was right and now raises.
 

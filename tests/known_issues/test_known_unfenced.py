@@ -40,11 +40,10 @@ def test_a_set_up_within_its_task_leaves_the_clients_rows(shared_cluster, write_
     expect(loss.of_set_up(runner(shared_cluster, write_script), "within its task")[1], loss.right)
 
 
-@known("only a disk that has the client's script is known to be the client's")
 def test_an_import_leaves_the_clients_rows_on_any_shared_disk(shared_cluster, write_script):
     far = "os.uname = lambda: type('', (), {'nodename': 'laptop'})\n__file__ = '/elsewhere.py'\n"
     loss = LOSSES["a pattern"]._replace(change=far + LOSSES["a pattern"].change)
-    expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)
+    assert loss.of_import(runner(shared_cluster, write_script))[1] == loss.right
 
 
 @known("only what the client's Python has appended, and a worker's import has flushed, is compared")

@@ -123,6 +123,11 @@ def f(): threading.Thread(target=add).start()""",
     "no name leads to the row": """
 atexit.register(lambda: emit(*globals()["rows".upper()]))
 def f(): ROWS.append("row")""",
+    "a getter's object may have the row": """
+import types
+settings = functools.cache(types.SimpleNamespace)
+atexit.register(lambda: emit(getattr(settings(), 'name', '')))
+def f(): settings().name = 'row'""",
     "a task registers it": "def f(): atexit.register(emit, 'row')",
 }
 
@@ -159,3 +164,15 @@ del book
 while os.path.exists(f"/proc/{pid}"): time.sleep(0.01)
 """
     assert run(SAVE + "atexit.register(save)", script) == "client row"
+
+
+@pytest.mark.debugger
+def test_a_marked_task_is_judged_as_any_other(run):
+    script = """
+from hopstep.debug import Session
+with Session() as session, session.marking(): call(m.f), call(m.g)
+"""
+    module = (
+        SAVE + "atexit.register(save), atexit.register(emit, 'end')\ndef g(): ROWS.append('row')"
+    )
+    assert run(module, script) == "m.save client end"

@@ -61,7 +61,10 @@ impl Descent {
 impl Cluster {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let mut cluster = Self::read(path)?;
-        cluster.credential = path.parent().unwrap_or(path).join(&cluster.credential);
+        let beside = |file: &Path| file.parent().unwrap_or(file).join(&cluster.credential);
+        // A link may have a credential of its own beside it.
+        let real = path.canonicalize().ok().filter(|_| path.is_symlink() && !beside(path).exists());
+        cluster.credential = beside(real.as_deref().unwrap_or(path));
         cluster.path = std::path::absolute(path).ok();
         Ok(cluster)
     }

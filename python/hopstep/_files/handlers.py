@@ -18,7 +18,7 @@ from typing import Any
 from hopstep import _context, _core
 from hopstep._files import closers, leaving, versions, worker, writers
 from hopstep._files.closers import Does
-from hopstep._files.reach import Reach
+from hopstep._files.reach import Digest, Reach
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
@@ -45,7 +45,7 @@ class _Handler:
         self._names = [f"{home}.{name}"] * is_named + [f"{self._modules[0]}.atexit"]
         self.finaliser: weakref.finalize[..., Any] | None = None
         self._does = Does.NOTHING
-        self._digest: list[object] | None = None
+        self._digest: Digest | None = None
         # It has something to do that the client's will not; or else a task has been refused for it.
         self.is_due = self._is_refused = False
         self._has_changed = False
@@ -54,7 +54,7 @@ class _Handler:
         # The client's paths take their place later.
         self._own_paths = [it for it in self._reach.paths if versions.is_private(it)]
 
-    def _read(self) -> list[object] | None:
+    def _read(self) -> Digest | None:
         try:
             return self._reach.digest()
         except Exception:
@@ -73,8 +73,9 @@ class _Handler:
             self._does = Does.NOTHING
 
     def has_changed(self) -> bool:
-        if self._digest is not None and not self._has_changed:
-            self._has_changed = self._read() not in (None, self._digest)
+        if self._digest and not self._has_changed and (now := self._read()):
+            self._has_changed = now.data != self._digest.data
+            self.is_due |= now.doubtful != self._digest.doubtful
         return self._has_changed
 
     def is_withheld(self) -> bool:

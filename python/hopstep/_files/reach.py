@@ -7,22 +7,21 @@ hold, and the same for each of the program's functions among those.
 import functools
 import gc
 import io
-import logging
 import sys
 import threading
 from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
 from hopstep._files import set_ups
 from hopstep._modules import _caches, _connections
-from hopstep._modules._contents import CONSTANTS
+from hopstep._modules._contents import CONSTANTS, base_of
 from hopstep._modules._fingerprint import fingerprint
 
-# By these, an object is a lock, a pool, an engine or a client. None of them keeps rows for later.
-_OF_CHANNELS = "acquire", "connect", "execute_command", "getconn", "request", "submit"
+# By these, an object is a lock, a pool, an engine, a client or a logger. None keeps rows for later.
+_OF_CHANNELS = "acquire", "connect", "execute_command", "getconn", "request", "submit", "warning"
 # Code with one of these may get data by no global's name.
 _BYWAYS = "__dict__ environ eval exec gc getenv globals handlers import_module modules vars"
 
@@ -36,11 +35,17 @@ def _names(code: CodeType) -> frozenset[str]:
 def _is_channel(value: object) -> bool:
     kind = type(value)
     is_librarys = _core.shape_of(value) == Shape.OPAQUE and not hasattr(kind, "commit")
-    return is_librarys and (kind is logging.Logger or any(hasattr(kind, it) for it in _OF_CHANNELS))
+    return is_librarys and any(hasattr(kind, it) for it in _OF_CHANNELS)
 
 
 def _is_standard(module: object) -> bool:
     return str(module).partition(".")[0] in sys.stdlib_module_names
+
+
+class Digest(NamedTuple):
+    data: list[object]
+    # Of what mere use may change: a library's object that has `close`, and a getter's new object.
+    doubtful: list[object]
 
 
 class Reach:
@@ -53,24 +58,29 @@ class Reach:
         # It has something whose contents cannot be seen, such as an open transaction.
         self.is_partial = False
         self.has_thread = False
+        self._doubtful: list[object] = []
 
-    def digest(self) -> list[object]:
+    def digest(self) -> Digest:
         """A name that a function adds may lead further in a module that came before it."""
         while True:
-            count, parts = len(self.names), self._read()
+            count, seen = len(self.names), dict[int, object]()
+            self.functions, self.is_partial, self._doubtful = [], False, []
+            data, doubtful = self._read(self._roots, seen), list[object]()
+            while due := self._doubtful:
+                self._doubtful = []
+                doubtful += self._read(due, seen)
+            self.is_partial |= not self.names.isdisjoint(_BYWAYS.split())
             if count == len(self.names):
-                return parts
+                return Digest(data, doubtful)
 
-    def _read(self) -> list[object]:
-        parts, seen, due = list[object](), dict[int, object](), self._roots
-        self.functions, self.is_partial = [], False
+    def _read(self, due: list[object], seen: dict[int, object]) -> list[object]:
+        parts = list[object]()
         while due:
             digest, others, paths = _core.held_data(due)
             parts.append(digest)
             self.paths.update(paths)
             others = [seen.setdefault(id(it), it) for it in others if id(it) not in seen]
             due = [each for it in others for each in self._inside(it)]
-        self.is_partial |= not self.names.isdisjoint(_BYWAYS.split())
         return parts
 
     def _inside(self, value: Any) -> Iterable[object]:
@@ -86,7 +96,8 @@ class Reach:
         if shape in (Shape.FUNCTION, Shape.WRAPPER):
             results = _caches.results(value) if type(value) is _caches.CACHED else ()
             held = [it for it in results if type(it) not in CONSTANTS and not _is_channel(it)]
-            return variables.get("__wrapped__"), *held
+            self._doubtful += [it for it in held if not base_of(type(it))]
+            return variables.get("__wrapped__"), *(it for it in held if base_of(type(it)))
         if shape == Shape.LOCAL:
             return [*vars(value).values()]
         if shape == Shape.VARIABLE:
@@ -125,7 +136,10 @@ class Reach:
             return (known.digest,)
         held = [it for it in gc.get_referents(value) if it is not kind]
         self.is_partial |= not (held or _is_standard(kind.__module__))
-        return held
+        if not hasattr(kind, "close"):
+            return held
+        self._doubtful += held
+        return ()
 
     def _of_connection(self, connection: Any) -> Iterable[object]:
         status = getattr(getattr(connection, "info", None), "transaction_status", True)

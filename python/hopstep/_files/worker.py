@@ -688,20 +688,25 @@ def _shared_disk() -> int | None:
     return os.stat(script).st_dev if stamp and versions.stamp(script) == stamp else None
 
 
+def _has_clients_script() -> bool:
+    return _written.host == os.uname().nodename or _shared_disk() is not None
+
+
 def has_fence(module: str) -> bool:
-    """There is none on a machine whose files the client has not set up."""
-    return is_held(module) and (_written.host == os.uname().nodename or _shared_disk() is not None)
+    """Another machine may share any of its disks with the client."""
+    return is_held(module) and (_written.is_strict or _has_clients_script())
 
 
-def new_fence(fenced: object, *own: str) -> _core.Fence:
-    disk = None if _written.host == os.uname().nodename else _shared_disk()
+def new_fence(fenced: object, *own: str, any_disk: bool = True) -> _core.Fence:
+    is_whole = _written.host == os.uname().nodename or (any_disk and _written.is_strict)
+    disk = None if is_whole else _shared_disk()
     return _core.Fence(_written.began_ns, disk, [*_own, *own, *versions.private_paths()], fenced)
 
 
 @contextlib.contextmanager
 def _fencing_handlers(name: str) -> Iterator[None]:
-    fence = new_fence(_written.pid, *versions.own_files())
-    with fence if has_fence(name) else contextlib.nullcontext():
+    fence = new_fence(_written.pid, *versions.own_files(), any_disk=False)
+    with fence if is_held(name) and _has_clients_script() else contextlib.nullcontext():
         yield
     if fence.refused:
         leaving.report(f"an exit handler of {name} may not {fence.refused}, as another wrote it")

@@ -897,7 +897,8 @@ def _copy(ours: list[Any], island: Island) -> tuple[object, ...]:
         return (Unshipped(f"the client's {name} cannot be loaded in a task ({error!r})"),)
     for own, copy in zip(ours, parts, strict=False):
         _mark_lost(own, copy, "".join(island.paths[0]))
-    return (ours[0],) if len(parts) == 1 and _fill_array(ours[0], parts[0]) else parts
+    is_filled = len(parts) == 1 and (_fill_array(ours[0], *parts) or _fill_buffer(ours[0], *parts))
+    return (ours[0],) if is_filled else parts
 
 
 def _mark_lost(own: object, copy: object, label: str) -> None:
@@ -928,4 +929,16 @@ def _fill_array(ours: Any, theirs: Any) -> bool:
         return False
     ours[...] = theirs
     ours.flags.writeable = is_writeable
+    return True
+
+
+def _fill_buffer(ours: Any, theirs: Any) -> bool:
+    """In place, as a writer that cannot travel goes on writing to the worker's own."""
+    is_buffer = type(ours) is type(theirs) and type(ours) in (io.StringIO, io.BytesIO)
+    if not is_buffer or ours.closed or not _take(ours):
+        return False
+    try:
+        ours.__setstate__(theirs.__getstate__())
+    except BufferError:
+        return False
     return True

@@ -111,6 +111,30 @@ def _by_name(name: str) -> Callable[[object], tuple[object, ...]]:
     return lambda _: (pkgutil.resolve_name, (name,))
 
 
+def _is_unnamed(kind: type) -> bool:
+    """cloudpickle would send it by value, and then rewrite Python's own class."""
+    if kind.__flags__ & _IS_HEAP_TYPE or kind.__module__ not in ("builtins", "sys"):
+        return False
+    is_known = kind in cloudpickle.cloudpickle._BUILTIN_TYPE_NAMES
+    return not is_known and getattr(sys.modules[kind.__module__], kind.__name__, None) is not kind
+
+
+def _native_class(module: str, name: str) -> type:
+    """One of Python's own that no name leads to."""
+    due: list[type] = [object]
+    for kind in due:
+        if (kind.__module__, kind.__name__) == (
+            module,
+            name,
+        ) and not kind.__flags__ & _IS_HEAP_TYPE:
+            return kind
+        below: list[type] = type.__subclasses__(kind)
+        due += [it for it in below if not it.__flags__ & _IS_HEAP_TYPE]
+    raise TypeError(f"this process has no class {module}.{name}")
+
+
+_IS_HEAP_TYPE = 1 << 9
+_OF_SYS = "flags", "float_info", "hash_info", "int_info", "thread_info", "version_info"
 _REDUCERS = {
     **cloudpickle.Pickler.dispatch_table.maps[0],
     **_annotations.REDUCERS,
@@ -118,6 +142,7 @@ _REDUCERS = {
     functools.cached_property: _reduce_cached_property,
     # On Python 3.14 its own pickle does not load.
     functools.partialmethod: lambda it: (object.__new__, (type(it),), vars(it)),
+    **{type(getattr(sys, it)): _by_name(f"sys:{it}") for it in _OF_SYS},
     type(dataclasses.MISSING): _by_name("dataclasses:MISSING"),
     type(dataclasses.KW_ONLY): _by_name("dataclasses:KW_ONLY"),
 }
@@ -204,6 +229,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_code(self, value: Any) -> object:
         _core.note_pickled(value)
+        if isinstance(value, type) and _is_unnamed(value):
+            return _native_class, (value.__module__, value.__name__)
         if isinstance(value, type) and _classes.is_by_value(value):
             self._attributes |= {
                 id(it): (it, value, name) for name, it in vars(value).copy().items()
