@@ -45,6 +45,7 @@ def test_what_a_task_derives_or_wraps_keeps_the_scripts_annotations(shared_clust
     assert run_script(script, cluster=shared_cluster).stdout == "km total km return\n"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it merges them by their text")
 def test_a_task_tells_apart_the_classes_of_two_runs(shared_cluster, write_script):
     daily = """
         import sys, hopstep

@@ -49,9 +49,6 @@ _CONSTANTS = (str, int, float, bool, bytes, type(None))
 class _Copy:
     turn = -1
     is_clients = False
-    # It has come with a function or with arguments, and so stands for the script's own.
-    is_of_launch = False
-    reads: bytes | None = None
     # The constants that the client gave it.
     sent: dict[str, object] | None = None
     # Who gave it the attributes that it has.
@@ -112,7 +109,7 @@ def reduce(cls: type) -> tuple[Any, ...]:
     # Nodes show the second argument as its name.
     args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
     fill = _fill_from_task if _core.turns_begun() else _fill
-    more = is_clients, _subscript(cls), _namesakes.origin(cls), _namesakes.reads(cls)
+    more = is_clients, _subscript(cls), _namesakes.origin(cls)
     return _find, (*args, *more), _contents(cls), None, None, fill
 
 
@@ -208,7 +205,6 @@ def _find(
     is_clients: bool = False,
     subscript: tuple[Any, ...] = (),
     origin: _namesakes.Origin | None = None,
-    reads: bytes | None = None,
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
@@ -217,7 +213,7 @@ def _find(
         and _copies
         and (found is None or _copies.get(found, _Copy).turn != _core.turns_begun())
     ):
-        found = _namesake_in_task(qualname, origin, reads) or found
+        found = _namesake_in_task(qualname, origin) or found
     if found is None and subscript:
         found = _subscribe(*subscript)
     if found is None and origin and not _core.installed_bundle():
@@ -229,21 +225,16 @@ def _find(
         made = new(metaclass, name, bases, make(body))
         type.__setattr__(made, "__qualname__", qualname)
         _copies[made] = _Copy()
-        _copies[made].is_clients, _copies[made].reads = is_clients, reads
+        _copies[made].is_clients = is_clients
         _namesakes.note_copy(made, origin)
         found = cloudpickle._lookup_class_or_track(identity, made)
     return found
 
 
-def _namesake_in_task(qualname: str, origin: _namesakes.Origin, reads: bytes | None) -> type | None:
-    """The classes of two other runs stay apart if their methods read different settings."""
+def _namesake_in_task(qualname: str, origin: _namesakes.Origin) -> type | None:
     copies = (it for reference in _copies.keyrefs() if (it := reference()) is not None)
     given = (it for it in copies if _core.turns_begun() and _copies[it].turn == _core.turns_begun())
     named = (it for it in given if it.__qualname__ == qualname)
-    if reads:
-        named = (
-            it for it in named if _copies[it].is_of_launch or _copies[it].reads in (None, reads)
-        )
     return next((it for it in named if _namesakes.is_of_another_run(it, origin)), None)
 
 
@@ -272,7 +263,6 @@ def _fill(cls: type, contents: Contents) -> None:
         newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
         copy.turn = _core.turns_begun()
-        copy.is_of_launch |= bool(held) or _core.is_loading_arguments()
         if _context.is_actor:
             _renewals.note(cls, attributes | newer)
         if _context.actors_class and _core.is_loading_arguments():

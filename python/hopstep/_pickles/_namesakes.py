@@ -36,24 +36,6 @@ def _digest(cls: type, members: list[str]) -> bytes:
     return hashlib.blake2b(text, digest_size=12).digest()
 
 
-def reads(cls: type) -> bytes | None:
-    """A digest of the script's numbers and strings that its methods name."""
-    if not origin(cls):
-        return None
-    own = [
-        it for kind in cls.__mro__ if kind.__module__ == "__main__" for it in vars(kind).values()
-    ]
-    used = {
-        name: it.__globals__[name]
-        for it in map(_function, own)
-        if type(it) is types.FunctionType
-        for name in it.__code__.co_names
-        if name in it.__globals__
-    }
-    text = ascii(sorted((name, _constant(it)) for name, it in _constants.among(used).items()))
-    return hashlib.blake2b(text.encode(), digest_size=8).digest()
-
-
 def note_copy(cls: type, of_original: Origin | None) -> None:
     _origins[cls] = of_original
 
@@ -100,15 +82,12 @@ def _definition(cls: type, members: list[str]) -> object:
     )
 
 
-def _function(value: object) -> object:
+def _method(value: object) -> object:
     """It goes by `type`, as `isinstance` would wake a lazy proxy."""
     if type(value) is classmethod or type(value) is staticmethod:
-        return value.__func__
-    return value.fget if type(value) is property else value
-
-
-def _method(value: object) -> object:
-    value = _function(value)
+        value = value.__func__
+    elif type(value) is property:
+        value = value.fget
     return type(value) is types.FunctionType and _constant(value.__code__)
 
 

@@ -248,8 +248,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if value.__code__ is _DISPATCHER.__code__:
             return _reduce_dispatcher(value)
         reduced = super()._dynamic_function_reduce(_annotations.evaluated(value))
-        if not self.is_of_module and (annotate := _annotations.annotator(reduced[2][1])):
-            reduced[2][1]["__annotate__"] = annotate
         held = [*reduced[2][1]["__globals__"].values(), *(value.__defaults__ or ())]
         cells = gc.get_referents(*value.__closure__ or ())
         self._held_by_functions.update(map(id, held + cells))

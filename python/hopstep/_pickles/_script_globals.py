@@ -15,7 +15,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from hopstep import _context, _core
-from hopstep._pickles import _constants, _turns
+from hopstep._pickles import _annotations, _constants, _turns
 
 # The globals of the remote function that this thread has loaded last.
 loaded = threading.local()
@@ -72,7 +72,7 @@ def fill(function: FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -
         script.empty |= {k for k, v in slots["__globals__"].items() if _is_empty(v)}
     elif _context.actors_class and turn and turn.script:
         _share_empty(slots["__globals__"], function.__globals__.get("__file__"), turn.script)
-    cloudpickle._function_setstate(function, (attributes, slots))
+    _set_state(function, attributes, slots)
 
 
 def _share_empty(used: dict[str, Any], file: str | None, actors: _turns.Script) -> None:
@@ -84,6 +84,12 @@ def _share_empty(used: dict[str, Any], file: str | None, actors: _turns.Script) 
                 actors.empty.add(name)
             if name in actors.empty and type(actors.names[name]) is type(used[name]):
                 used[name] = actors.names[name]
+
+
+def _set_state(function: FunctionType, attributes: dict[str, Any], slots: dict[str, Any]) -> None:
+    if annotate := _annotations.annotator(slots):
+        slots["__annotate__"] = annotate
+    cloudpickle._function_setstate(function, (attributes, slots))
 
 
 def _is_empty(value: Any) -> bool:
@@ -127,7 +133,7 @@ def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, o
             if sent.get(name) == () and _is_empty(value) and type(ours.get(name)) is type(value):
                 slots["__globals__"][name] = ours[name]
     _sent[function] = sent | newer
-    cloudpickle._function_setstate(function, (attributes, slots))
+    _set_state(function, attributes, slots)
 
 
 def note(function: FunctionType, used: dict[str, Any]) -> None:
