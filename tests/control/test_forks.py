@@ -2,6 +2,7 @@
 
 import resource
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -86,6 +87,31 @@ def test_later_disks_that_are_put_back_one_by_one_are_not_written_over(
     expect_kept_out(machines, "n2")
     machines.reboot()
     later["n0"](), later["n1"]()
+    machines.start(*OLD)
+    assert machines.order("paid") == result
+
+
+def test_a_leader_with_no_majority_turns_no_later_disk_away(make_machines):
+    machines = make_machines(3)
+    machines.found()
+    machines.order("early")
+    roll_back = snapshot_now(machines, *OLD)
+    result = machines.order("paid")
+    machines.reboot()
+    later = {name: snapshot_now(machines, name) for name in OLD}
+    roll_back()
+    machines.start(*OLD)
+    machines.order("since")
+    leader = machines.leader()
+    one, other = set(OLD) - {leader}
+    machines.kill(one, other)
+    later[one]()
+    machines.start(one)
+    machines.hear(one, "has a store that has parted from this node's")
+    with pytest.raises(subprocess.TimeoutExpired):
+        machines.processes[one].wait(4)
+    machines.reboot()
+    later[leader](), later[other]()
     machines.start(*OLD)
     assert machines.order("paid") == result
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hopstep_net::connect_tcp;
 use hopstep_protocol::PeerId;
+use openraft::ReadPolicy;
 
 use super::Replica;
 use super::queue::Place;
@@ -55,6 +56,8 @@ impl Replica {
             _ => {}
         }
         if is_voter && !self.is_interim() && !self.store.branch.admits(&branch, log) {
+            // With no majority, this leader may be the last of the old disks, as the later ones are put back.
+            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
             return Ok(Welcome::Forked);
         }
         self.take_over().await?;
