@@ -32,6 +32,7 @@ When the later disks joined, results that had been confirmed since changed with 
 - **A voter that never stopped was to be proof enough,** as in the trial. But the third old voter may have been cut off instead of switched off.
 - **Such a voter was to change branch as it ran.** A leader with no majority still appends, so its log would pass the fork point and shut it out. It now closes its store first.
 - **Silent addresses were to be named beside missing voters.** The notice then named one node twice, and seven tests said so.
+- **Each voter was to wait for its own list.** A model tester left the old cluster file on the voter that was off, and its verdict started the other two. Each now waits for all their lists.
 - **Any leader was to turn a later disk away.** As disks were put back one by one, the last old one still took itself for the leader, and made a second node exit. It now proves its majority first.
 - **A drained node that is still listed was to be excused.** It may have come back and got a vote after the snapshot, which is the very case.
 

@@ -9,10 +9,11 @@ Subject: Restarts, backups and recovery
 **Fix.** `credentials create` refuses a list of several hosts without `--witness` or `--no-witness`. And a leader with new credentials keeps the store's witness if one of these holds:
 
 - The cluster has never been started again by a token, a move or a restore.
+- It has made a stamp since then. The first version lacked this, and a model tester had it drop a witness that was not yet mounted.
 - The witness lists its id. A copy or a restore has another.
 - The witness lists these credentials, as it does once the real cluster has used them.
 
-Otherwise it logs that it has none. A trial on clones of the volumes looks like the cluster itself, so `--no-witness` is stored in the cluster file, and outranks all three.
+Otherwise it logs that it has none. A trial on clones of the volumes looks like the cluster itself, so `--no-witness` is stored in the cluster file, and outranks them all.
 
 To refuse to start was simpler, but would have stopped every trial that follows the manual.
 

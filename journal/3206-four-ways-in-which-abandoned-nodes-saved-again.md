@@ -8,10 +8,11 @@ Models found these as operators. [2261](2261-three-more-ways-back-after-a-restor
 |---|---|---|
 | A running client saved on the old nodes after its file had got `"replaces"` | It read the file once | It reads the entries again whenever a node welcomes it |
 | A client accepted old nodes that had taken nine tokens since the backup | A store keeps eight earlier ids | The last of the eight is now the cluster's first, for ever. Every backup names that |
-| The operator went back to the old cluster, and the abandoned restore booted and stopped it | Going back left no record | The restored node notes that it wrote `"replaces"`, and does not start once that file lacks it |
+| The operator went back to the old cluster, and the abandoned restore booted and stopped it | Going back left no record | Each restored node notes that its file has `"replaces"`, and does not start once that file lacks it |
 | With a witness, a restore that was never started took it over from a later one | A restore claims the witness at its first start | A restore that answers a client notes in the witness when it was made. An earlier one then needs the token |
 
-For the third, 2261 proposed a command. But the manual's step for going back is already to remove the entries, and an operator who forgets to move the folders would forget a command too. It helps only if the entries are removed from the restored node's own file.
+For the third, 2261 proposed a command. But the manual's step for going back is already to remove the entries, and an operator who forgets to move the folders would forget a command too. It helps only if the entries are removed from the restored nodes' own files.
+A model tester broke the first version twice. Only the first node had the note, so the others went on once it had lost its vote. And the check took the clusters' ids from the store, so a node that was cut off while it fetched one never started again. The note now has the ids.
 For the fourth, the order of the clocks alone failed on paper: a test has an earlier restore rightly take over from a later one that nobody used. A clock that is behind costs a token. One that is ahead still wins.
 
 ## What is left, and why

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import hopstep
-from support import PATIENCE, run_hopstep
+from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, order
 from support.restores import clients_file, restore, start_alone
 from support.witnessed import REFUSED, assert_refused, give_token
@@ -61,6 +61,21 @@ def test_an_abandoned_restore_leaves_the_cluster_that_was_gone_back_to(machines)
     machines.kill()
     (machines.dir / "n1/control/replaces").unlink()
     assert start_alone(machines, "n1") == "is serving"
+
+
+def test_every_node_of_a_restore_stays_down_only_once_that_is_given_up(machines):
+    without_replaces, join = machines.file.read_text(), (f"--join={machines.addresses['n1']}",)
+    restore(machines, "backup", "n1")
+    machines.wipe("n0")
+    machines.start("n0", options=join)
+    eventually((machines.dir / "n0/control/replaces").exists, PATIENCE)
+    machines.kill("n0")
+    machines.start("n0", options=join)
+    assert machines.hear("n0", "is serving|is not used")[0] == "is serving"
+    machines.kill()
+    machines.file.write_text(without_replaces)
+    machines.start("n0", options=join)
+    machines.hear("n0", "is not used")
 
 
 def test_a_running_client_refuses_the_old_nodes_once_its_file_does(machines):

@@ -43,8 +43,11 @@ def expect_kept_out(machines, name):
 def test_three_voters_from_before_the_growth_wait_for_the_nodes_that_they_list(make_machines):
     machines = make_machines(6)
     result = grow_and_roll_two_back(machines)
-    machines.start(*OLD)
-    waits = waiting(machines, *(machines.addresses[name] for name in NEW))
+    machines.start("n0", "n1")
+    # It was off, so nobody has told it of the new nodes.
+    machines.start("n2", options=(f"--join={machines.addresses['n0']}",))
+    waits = wait_of(machines, "saving waits for")
+    assert sorted(waits["missing"]) == sorted(machines.addresses[name] for name in NEW)
     assert "may be from before others on their join list had votes" in waits["notice"]
     machines.start(*NEW)
     assert machines.order("paid") == result

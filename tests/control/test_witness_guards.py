@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 
-from support import PATIENCE, eventually, run_hopstep
+from support import run_hopstep
 from support.machines import TOKEN, snapshot_now
-from support.witnessed import assert_refused
+from support.witnessed import AWAY, assert_refused, wait_of
 
 
 @pytest.fixture
@@ -68,16 +68,22 @@ def test_new_credentials_keep_the_witness(make, tmp_path, was_moved):
         machines.order("moved")
         machines.kill()
     take_new_credentials(machines)
+    roll_back = snapshot_now(machines, "n0")
+    (tmp_path / "witness").rename(tmp_path / "away")
     machines.start("n0")
+    wait_of(machines, AWAY)
+    (tmp_path / "away").rename(tmp_path / "witness")
     machines.order("paid")
-    assert machines.status()["witness"] == str(tmp_path / "witness")
-    machines.kill()
-    start_on_copy(machines, tmp_path / "copy")
-    # A token gives up the era that its store is in, and the move has begun another.
+    machines.reboot()
+    roll_back()
+    machines.start("n0")
+    machines.hear("n0", "is serving")
+    assert_refused(machines.file, "paid")
     if was_moved:
+        # So is a copy, whose era the move has ended.
+        machines.kill()
+        start_on_copy(machines, tmp_path / "copy")
         assert_refused(machines.file, "paid")
-    else:
-        eventually(lambda: machines.status()["witness"], PATIENCE)
 
 
 @pytest.mark.parametrize("trial", ["a copy", "--no-witness"])

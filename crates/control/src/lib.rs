@@ -79,7 +79,7 @@ impl Control {
         let path = life.path(STORE);
         let store =
             Store::open_sound(&path, life.has_fellow_voters()).map_err(|why| Error::Store { path, why })?;
-        store.as_ref().map(|store| replica::check_restore_stands(&life, store)).transpose()?;
+        replica::check_restore_stands(&life)?;
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_all().thread_name("control-disk").build().map_err(Error::Thread)?;
         let handle = runtime.handle().clone();

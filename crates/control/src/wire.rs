@@ -179,6 +179,8 @@ pub struct ReplicaStatus {
     pub accepted: Vec<u32>,
     /// Where it knows or has heard of replicas.
     pub addresses: Vec<String>,
+    /// Its join list, if its store names fewer than five voters.
+    pub listed: Vec<String>,
 }
 
 /// An interim group that can still say who its members are.

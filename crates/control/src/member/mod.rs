@@ -35,6 +35,7 @@ pub async fn run(life: Arc<Life>, has_store: bool, requests: mpsc::UnboundedRece
     tokio::spawn(heartbeat::keep_links(life.clone()));
     tokio::spawn(known::remember_voters(life.clone()));
     tokio::spawn(news::seek_news(life.clone()));
+    tokio::spawn(crate::replica::note_any_replaces(life.clone()));
     tokio::spawn(offer_token(life.clone()));
     life.lease.granted().await;
     drop(place);

@@ -7,6 +7,7 @@ use tokio::time::{sleep, timeout};
 use super::Replica;
 use super::witness::{ANSWER_WITHIN, CHECK_EVERY, on_thread, place_of};
 use crate::command::Command;
+use crate::store::blocking;
 use crate::witness::{Era, Place, WitnessChange};
 
 impl Replica {
@@ -19,8 +20,11 @@ impl Replica {
         let (place, cluster) =
             (Place { authority: self.life.authority.clone(), ..former }, self.store.cluster);
         let deciding = async || {
-            // A copy or a restore has an id of its own, so only a cluster that was never started again can be sure.
-            let is_kept = cluster.origin.is_none()
+            // A copy or a restore starts again under an id of its own, and a trial makes no stamp from then on.
+            let machine = self.store.machine.clone();
+            let is_restored = machine.history(|it| it.restore.is_some());
+            let stamped_at = blocking(move || machine.stamped_at()).await?.filter(|_| !is_restored);
+            let is_kept = cluster.origin.is_none_or(|(_, last)| stamped_at > Some(last.index))
                 || timeout(ANSWER_WITHIN, on_thread(&place, move |it| it.has_served(cluster.id)))
                     .await
                     .is_ok_and(|it| it.unwrap_or(false));

@@ -55,14 +55,14 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
         {
             return Err(Error::RestoredBeforeAnother(path.clone()));
         }
-        let replaced = Vec::from_iter(of.into_iter().map(|id| Cluster::replacement(id, last_ms)));
+        let replaced = Vec::from_iter(of.iter().map(|id| Cluster::replacement(*id, last_ms)));
         let line = format!("\"replaces\": {replaced:?}");
         note_given_up(life, id).await;
         let writer = life.clone();
         let noting = blocking(move || {
             let file = file?;
             Cluster::note_replaced(&file, replaced, &authority)?;
-            Ok(note_replaces(&writer, &file)?)
+            Ok(note_replaces(&writer, &file, &of)?)
         });
         if let Err(why) = noting.await {
             tracing::warn!("{why}. Add {line} to its clients' files, so that they refuse the old nodes");

@@ -46,7 +46,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub use founding::{found_restored, founds};
-pub use going_back::check_restore_stands;
+pub use going_back::{check_restore_stands, note_any_replaces};
 use hopstep_protocol::PeerId;
 pub use interim::run_interim;
 pub use leaving::{is_to_stay, needs_leavers, needs_leavers_stores, note_drain};

@@ -22,7 +22,7 @@ use super::verdict::{Answers, Verdict};
 use crate::command::{Command, RaftNode};
 use crate::interim::{Handover, InterimChange};
 use crate::life::Life;
-use crate::roster::Roster;
+use crate::roster::{MOST_VOTERS, Roster};
 use crate::store::{Seal, blocking};
 use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, ReplicaStatus, within};
 use crate::{MOVE_OLD_FOLDERS, TOKEN_FILE, Wait, member};
@@ -94,8 +94,10 @@ async fn recover(life: &Arc<Life>) {
         addresses.extend(answers.iter().filter(|(_, it)| it.disk.is_some()).map(|(at, _)| at.clone()));
         addresses.insert(life.config.me.address.clone());
         // Those that have yet to answer come first, so that a long list is gone through.
+        let ours = answers.values().filter(|it| it.cluster == me.cluster);
+        let listed = BTreeSet::from_iter(ours.flat_map(|it| &it.listed).chain(&life.config.join));
         for has_answered in [false, true] {
-            let listed = life.config.join.iter().filter(|at| answers.contains_key(*at) == has_answered);
+            let listed = listed.iter().copied().filter(|at| answers.contains_key(*at) == has_answered);
             addresses.extend(listed.cloned().sample(&mut rand::rng(), ASKED_AT_ONCE));
         }
         let was_replaced =
@@ -288,7 +290,9 @@ async fn until_too_late(address: &str) {
 fn status(life: &Life) -> io::Result<ReplicaStatus> {
     let disk = life.supervisor.disk()?;
     let interim = life.roster.borrow().interim.clone();
+    let has_few = disk.as_ref().is_some_and(|it| it.raft_membership.voter_ids().count() < MOST_VOTERS);
     Ok(ReplicaStatus {
+        listed: if has_few { life.config.join.clone() } else { Vec::new() },
         name: life.config.me.name.clone(),
         peer: life.config.me.peer,
         never_votes: life.config.me.never_votes,

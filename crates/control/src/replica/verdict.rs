@@ -256,7 +256,9 @@ impl Answers<'_> {
                 vec!["any node that joined later".into()]
             }
             true if is_alone => silent,
-            _ if voters < MOST_VOTERS && !self.has_intact_majority(disk) => silent,
+            _ if voters < MOST_VOTERS && !self.has_intact_majority(disk) => {
+                self.listed_by_any().into_iter().filter(|at| !self.all.contains_key(*at)).cloned().collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -322,7 +324,9 @@ impl Answers<'_> {
                     Some(name) => format!(
                         "{name} answers without its store, or with a copy: put the store back, and restart it"
                     ),
-                    None if !silent.iter().any(|it| self.listed.contains(it)) && voters.len() > 1 => {
+                    None if !silent.iter().any(|it| self.listed_by_any().contains(&it))
+                        && voters.len() > 1 =>
+                    {
                         format!("Start {}", in_words(&silent))
                     }
                     None => {
@@ -332,7 +336,7 @@ impl Answers<'_> {
                 let why = match (voters.len(), self.lacks_copies(disk)) {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
                     (1, false) => "the only voter's disk may be from before others had votes",
-                    _ if missing.iter().all(|it| self.listed.contains(it)) => {
+                    _ if missing.iter().all(|it| self.listed_by_any().contains(&it)) => {
                         "the voters' disks may be from before others on their join list had votes"
                     }
                     _ if self.missing_voters(disk).is_empty() => {
@@ -457,6 +461,12 @@ impl Answers<'_> {
 
     fn silent_addresses(&self) -> Vec<&String> {
         self.listed.iter().filter(|address| !self.all.contains_key(*address)).collect()
+    }
+
+    /// A voter that was off as the cluster grew has an old list, and any voter's verdict starts them all.
+    fn listed_by_any(&self) -> Vec<&String> {
+        let others = self.disks().flat_map(|(it, _)| &it.listed).filter(|at| !self.listed.contains(at));
+        self.listed.iter().chain(BTreeSet::from_iter(others)).collect()
     }
 
     fn lists_no_other(&self) -> bool {

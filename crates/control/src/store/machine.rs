@@ -35,6 +35,9 @@ const RESTORES: Subtable<Restores> = Subtable::tagged(b'Y');
 /// From format 8.
 const HISTORY: Subtable<History> = Subtable::tagged(b'W');
 
+/// The index of the last entry with a stamp. From format 10.
+const STAMPED_AT: Subtable<u64> = Subtable::tagged(b'Z');
+
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
 /// One turn applies about this much of the log.
@@ -144,6 +147,7 @@ impl Machine {
             match &entry.payload {
                 EntryPayload::Normal(Command::Stamped { stamp, noted, .. }) => {
                     history.get_or_insert_with(|| self.history(Clone::clone)).add_stamp(*stamp, *noted);
+                    STAMPED_AT.put(&mut rows, 0, &entry.log_id.index)?;
                 }
                 EntryPayload::Normal(Command::Witness(change)) => {
                     let history = history.get_or_insert_with(|| self.history(Clone::clone));
@@ -223,6 +227,11 @@ impl Machine {
     /// Call it off the control thread.
     pub fn predecessor(&self) -> Fallible<Option<Predecessor>> {
         PREDECESSOR.get(&self.rows.read(), 0)
+    }
+
+    /// Call it off the control thread.
+    pub fn stamped_at(&self) -> Fallible<Option<u64>> {
+        STAMPED_AT.get(&self.rows.read(), 0)
     }
 
     /// For a snapshot that is to replace this state. Call it off the control thread.

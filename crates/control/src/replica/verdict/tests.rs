@@ -84,6 +84,7 @@ impl Voter {
             interim: None,
             accepted: Vec::new(),
             addresses: Vec::new(),
+            listed: Vec::new(),
         }
     }
 }
