@@ -25,7 +25,9 @@ ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 # From format 4 each also has a backup.
 WITH_BACKUPS = [it for it in ARCHIVES if not re.match(r"0\.[1-5]\.", it.name)]
 # From format 8 it has a recorded job that was kept in a file.
-WITH_KEPT_JOBS = [it for it in ARCHIVES if it.name.startswith(("e6ce7673", "c2f59661", "0.7.0"))]
+WITH_KEPT_JOBS = [
+    it for it in ARCHIVES if it.name.startswith(("e6ce7673", "c2f59661", "0.7.0", "format-10"))
+]
 
 
 @contextlib.contextmanager
