@@ -221,7 +221,7 @@ fn add(
 impl NodeRow {
     fn new(name: String, usage: Option<&Usage>) -> Self {
         let Some(usage) = usage else { return Self { name, ..Self::default() } };
-        let mut activity = Activity { queued: usage.unsent, ..Activity::default() };
+        let mut activity = Activity::default();
         usage.clients.iter().for_each(|client| activity.add(&client.activity));
         Self {
             name,

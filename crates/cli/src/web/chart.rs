@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use plotters::prelude::*;
 
-use super::sampler::{HISTORY, Sample};
+use super::sampler::{HISTORY, SAMPLE_EVERY, Sample};
 
 /// The colours are those of the legends in style.css.
 const BLUE: RGBColor = RGBColor(0x2f, 0x6f, 0xde);
@@ -27,6 +27,9 @@ const ERRORS: &[Line] = &[(GREY, |it| Some(it.counts.failed as f64)), (RED, |it|
 const LATENCY: &[Line] = &[(AMBER, |it| it.p99_ms.map(decades)), (BLUE, |it| it.p50_ms.map(decades))];
 /// The foot of the axis of times, which is logarithmic, as a p99 is often a thousand times the median.
 const LEAST_MILLIS: f64 = 0.01;
+
+/// Nothing is known of a longer time between two samples, as in an outage, so no line crosses it.
+const LONGEST_STEP: Duration = SAMPLE_EVERY.saturating_mul(4);
 
 /// How far back the axis may go, with the seconds between its marks. It is the first that holds the history.
 const SPANS: [(Duration, i64); 4] = [
@@ -94,7 +97,10 @@ pub fn draw(name: &str, history: &VecDeque<(Instant, Sample)>) -> Result<String>
         for (colour, read) in lines {
             let point =
                 |(at, it): &(Instant, _)| Some(((-(at.elapsed().as_secs() as i64)).max(oldest), read(it)?));
-            for run in Vec::from_iter(history.iter().map(point)).split(Option::is_none) {
+            let samples = Vec::from_iter(history);
+            let unbroken = samples.chunk_by(|one, next| next.0 - one.0 < LONGEST_STEP);
+            let points = unbroken.flat_map(|samples| samples.iter().map(|it| point(it)).chain([None]));
+            for run in Vec::from_iter(points).split(Option::is_none).filter(|run| !run.is_empty()) {
                 let line = LineSeries::new(run.iter().flatten().copied(), colour.filled().stroke_width(2));
                 chart.draw_series(line.point_size(if run.len() == 1 { 2 } else { 0 }))?;
             }
@@ -102,4 +108,20 @@ pub fn draw(name: &str, history: &VecDeque<(Instant, Sample)>) -> Result<String>
         area.present()?;
     }
     Ok(svg)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_line_crosses_an_outage() {
+        let lines = |ages: [u64; 4]| {
+            let sample = || Sample { counts: Default::default(), errors: 0, p50_ms: None, p99_ms: None };
+            let now = Instant::now();
+            let history = ages.map(|age| (now - Duration::from_secs(age), sample()));
+            draw("rate", &history.into()).unwrap().matches("stroke=\"#2F6FDE\"").count()
+        };
+        assert_eq!((lines([15, 10, 5, 0]), lines([45, 40, 5, 0])), (1, 2));
+    }
 }

@@ -15,7 +15,7 @@ use crate::status::{self, Status};
 use crate::top::{Counts, Report};
 
 /// Every engineer runs a command of their own, and each asks all nodes (journal/1263).
-const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// It takes a connection of its own. Trouble, or a change in who answers, brings it forward.
 const STATUS_EVERY: Duration = Duration::from_secs(30);
@@ -89,6 +89,8 @@ impl Sampler {
             sum.failed += node.counts.failed;
             sum.per_second += node.counts.per_second;
         }
+        // Clients' rows also count what waits in the clients themselves.
+        sum.queued = sum.queued.max(report.clients.iter().map(|it| it.counts.queued).sum());
         let millis = |share| report.times.quantile(share).map(|it| it.as_secs_f64() * 1000.0);
         let errors = report.functions.iter().map(|it| it.errors).sum();
         let sample = Sample { counts: sum, errors, p50_ms: millis(0.5), p99_ms: millis(0.99) };

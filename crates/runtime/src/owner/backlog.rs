@@ -12,6 +12,11 @@ impl Backlog {
         self.0.iter().map(|(_, queue)| queue.len()).sum()
     }
 
+    /// With their clients.
+    pub fn lengths(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.0.iter().map(|(client, queue)| (*client, queue.len())).filter(|(_, length)| *length > 0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|(_, queue)| queue.is_empty())
     }

@@ -102,6 +102,11 @@ impl<A: Records> Owner<A> {
         self.backlog.len()
     }
 
+    /// The same, for each client.
+    pub fn unsent_by_client(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.backlog.lengths()
+    }
+
     /// Has the task placed in this turn, if it is ready by then.
     pub fn unblock(&mut self, task: TaskId) {
         self.unblocked.push_back(task);

@@ -234,6 +234,15 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         sum.activity.add(&activity);
         sum.latency.add(&latency);
     }
+    // Most of a flood that a task launches waits at that task's node.
+    for (client, count) in rt.owner.unsent_by_client() {
+        let row = clients.entry(client).or_insert_with(|| {
+            let mut tenants = rt.owner.values().map(|it| &it.spec.call.options.tenant);
+            let user = tenants.find(|it| it.client == client).map(|it| it.user.clone()).unwrap_or_default();
+            ClientUsage { client, user, ..ClientUsage::default() }
+        });
+        row.activity.queued += count as u64;
+    }
     let stats = rt.stats();
     Usage {
         slots: rt.slots,
