@@ -9,6 +9,7 @@ import warnings
 
 import psutil
 import pytest
+from copied import Counter
 from debugging import result
 
 import hopstep
@@ -189,6 +190,21 @@ def test_back_lands_where_a_decorated_tasks_result_is_returned(s, factor, functi
 
     made = s.open(recorded(same, offer.remote())).back("value", PATIENCE)
     assert (made.retval, made.function) == (str(70 * factor), function)
+
+
+def test_a_record_finds_the_actor_that_its_task_found(s, tmp_path):
+    @hopstep.remote
+    def quote(name):
+        counter = hopstep.get_actor(name)
+        count = hopstep.get(counter.add.remote()), hopstep.get(same.remote([counter]))
+        return count[0]  # @counted
+
+    _counter = Counter.options(name=tmp_path.name).remote()
+    job = recorded(quote, tmp_path.name)
+    stop = s.open(job).until(line("counted"))
+    assert (stop.eval("count[0]"), stop.differs) == ("1", None)
+    with warnings.catch_warnings(action="error"):
+        assert len(s.tasks(job, all=True)) == 2
 
 
 def test_a_listing_of_anothers_records_is_audited(cluster, tmp_path):

@@ -160,11 +160,11 @@ fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()
     }
 }
 
-/// Whether this process runs a copy or a reopened record.
+/// Whether this process runs a copy. A reopened record reaches no actor.
 #[pyfunction]
 fn is_confined() -> bool {
     cfg_select! {
-        feature = "debugger" => crate::debug::confined::is_confined(),
+        feature = "debugger" => crate::debug::confined::is_confined() && crate::debug::tape::replay::get().is_none(),
         _ => false,
     }
 }
