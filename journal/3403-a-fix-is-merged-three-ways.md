@@ -23,7 +23,7 @@ A task imports the old code, and takes a picture of the modules' values before a
 
 That task then applies the plan, **takes a fourth picture, and compares it with what it meant to get.** So a quirk in how state is restored gives a refusal and no wrong value. It also loads the job's function and arguments. All of this comes before the key moves.
 
-A merge of values is fooled by `{"acme": 0.5} if DRY_RUN else {}`: both imports give `{}`. So the two texts are compared too (`_mending/edits.py`), and a client's value that an edited statement may feed is refused. That goes by words, and errs towards refusing. It also picks the modules to import: those in the job's state, and those whose imports the edit may affect.
+A merge of values is fooled by `{"acme": 0.5} if DRY_RUN else {}`: both imports give `{}`. So the two texts are compared too (`_mending/edits.py`), and a client's value that an edited statement may feed is refused. So is one that an import begins to read, as the client's values come only after the imports. That goes by words, and errs towards refusing. It also picks the modules to import: those in the job's state, and those whose imports the edit may affect.
 
 If there is a conflict, the old code is imported once more. A value that differs between those two imports, such as a time, is no conflict.
 A mended bundle keeps the client's texts, so a second fix is merged with the original.

@@ -197,6 +197,15 @@ REFUSED = {
         [("= 20", "= 25")],
         "its DOUBLE",
     ),
+    "a setting that an import begins to read": (
+        {
+            "rates.py": RATES + "\nDRY = False\ndef is_dry():\n    return DRY",
+            "desk.py": desk("rates.is_dry(), MODE", "MODE = False"),
+            "main.py": main("import hopstep, rates\nrates.DRY = True"),
+        },
+        [("MODE = False", "from rates import DRY as MODE")],
+        "reads rates.DRY during an import",
+    ),
     "a closure's factory": (
         {
             "desk.py": desk("tariff(1)", LOGGED).replace("book(amount", "book(amount, tariff"),

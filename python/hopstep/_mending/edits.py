@@ -56,7 +56,7 @@ class _Program:
                 for it in node.names:
                     source = ast.Constant(repr((getattr(node, "module", ""), it.name, it.asname)))
                     code = self._code(module, [*tests, source])
-                    reads = code.reads | ({it.name} if it.asname else set())
+                    reads = code.reads | ({it.name} if type(node) is ast.ImportFrom else set())
                     self.statements.append(
                         code._replace(reads=reads, writes=frozenset([it.asname or it.name]))
                     )
@@ -184,15 +184,15 @@ def reach(texts: dict[str, tuple[bytes, bytes]], data_files: list[str]) -> Reach
     functions = _differing(before, after)
     edited = functions | _differing(old.statements, new.statements)
     files = {"/" + it.rpartition("/")[2] for it in data_files}
-    modules, written, read, stale = set[str](), set[str](), set[str](), set[str]()
+    modules, written, reads = set[str](), set[str](), list[set[str]]()
     for program in old, new:
         statements, words = _spread(program, edited, files)
         imported = [it for it in statements if it.module != MAIN]
         modules |= {it.module for it in imported}
         written |= words
-        for statement in imported:
-            codes = program.with_callees(statement)
-            read |= {word for it in codes if it in edited for word in it.reads}
+        codes = [it for each in imported for it in program.with_callees(each) if it in edited]
+        reads.append({word for it in codes for word in it.reads})
+    read, first_read = reads[0] | reads[1], reads[1] - reads[0]
     stale = _stale(old, functions, written)
     if names := sorted(read & _OF_THE_PROCESS):
         raise ValueError(
@@ -202,7 +202,7 @@ def reach(texts: dict[str, tuple[bytes, bytes]], data_files: list[str]) -> Reach
     known = {word for it in functions.intersection(before) for word in it.reads}
     newly_read = {word for it in functions.intersection(after) for word in it.reads} - known
     unsure = newly_read & (_spread(new, set(), _OF_THE_PROCESS)[1] | old.assigned)
-    return Reach(modules, written, read, stale, old.assigned, unsure, newly_read)
+    return Reach(modules, written, read, first_read, stale, old.assigned, unsure, newly_read)
 
 
 def _stale(old: _Program, edited: set[_Code], written: set[str]) -> set[str]:

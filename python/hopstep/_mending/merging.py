@@ -93,7 +93,7 @@ class Merge:
             problem = f"the client may have made its {name} with the old code"
         elif words & reach.written and not self._is_seen(path, holder):
             problem = f"the fix may change {name}, which the client's import made otherwise"
-        elif words & reach.read and not self._is_seen(path, holder):
+        elif words & (reach.first_read if self._is_seen(path, holder) else reach.read):
             problem = f"the fix reads {name} during an import, and the client's differs"
         else:
             return self.kept.extend([] if ".__" in name else [name])

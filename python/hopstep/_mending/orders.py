@@ -15,6 +15,8 @@ class Reach(NamedTuple):
     # What those imports assign, and what they read.
     written: set[str]
     read: set[str]
+    # Of that, what only the new text reads. No worker gets the client's value of it in time.
+    first_read: set[str]
     # What the script, or a function that an import does not call, may have made with the old code.
     stale: set[str]
     # The attributes that the script assigns.
