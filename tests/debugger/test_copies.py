@@ -187,6 +187,10 @@ def test_it_reads_a_whole_database_and_holds_none_of_its_locks(s, copy_of, tmp_p
         s.break_at(f"copied.py:{line('audit_return')}")
         for _ in range(2):
             paused = go_on(s, copy_of(copied.audit, path))
+            # The writer may have left it no still moment.
+            if paused.reason == "effect":
+                assert (mode, paused.detail.split()[:2]) == ("delete", ["lock", str(path)])
+                paused = go_on(s, paused.allow(PATIENCE))
             assert paused.eval("check, total") == "(('ok',), (0, 2000))"
             so_far = len(commits)
             eventually(lambda so_far=so_far: len(commits) > so_far + 1)
