@@ -8,6 +8,8 @@ Subject: Actors and resources
 
 **Fix.** Other data is compared by its fingerprint. The values of a call's refs renew too. By itself that would let an old ref set the class back, so a call carries what has changed since its refs were made, as a task's launch does, and the call's first pickle of a class counts.
 
+**A regression,** found by a model tester. Once each pickle had its own globals, a caller's function no longer saw the actor's: its `STOCK["a"] -= 1` was lost. It now gets each that came with the actor's class, unless only the caller has changed that. An actor digests those as it starts. An *assignment* to one by a caller's function still stays in that function's copy. `test_a_callers_code_shares_the_actors_own_globals` shows it.
+
 **Cost.** A call that is given refs checks their definitions, and is pickled twice if some have changed.
 
 **Left.** A function in a ref's value keeps the globals that it was stored with, as in Ray.

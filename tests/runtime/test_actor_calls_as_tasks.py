@@ -143,3 +143,24 @@ def test_a_call_has_the_clients_latest_class_settings(run, kind, given):
         print(said(desk.price.remote({given})), end=" ")
     """
     assert run(text) == "1/1 2/2 1/3 "
+
+
+def test_a_callers_code_shares_the_actors_own_globals(run):
+    text = """
+    STOCK, RATE, FEE = {"seats": 10}, None, 1
+    class Take:
+        def __call__(self):
+            STOCK["seats"] -= 1
+    @hopstep.remote
+    class Desk:
+        def __init__(self):
+            global RATE
+            RATE = 7 * FEE
+        def run(self, function):
+            return function(), STOCK["seats"]
+    desk = Desk.remote()
+    FEE = 2
+    for function in Take(), Take(), lambda: (RATE, FEE):
+        print(*said(desk.run.remote(function)))
+    """
+    assert run(text) == "None 9\nNone 8\n(7, 2) 8\n"

@@ -93,3 +93,29 @@ def test_a_shared_task_has_its_own_class_settings_after_a_wait(write_script, tar
     print(*hopstep.get([price.remote(Tariff.RATE, Tariff()) for Tariff.RATE in range(6)]))
     """)
     assert run_script(script).stdout == "0 1 2 3 4 5\n"
+
+
+LOADS = {
+    "by hand": "sys.modules['money'] = m = module_from_spec(spec); spec.loader.exec_module(m)",
+    "in a thread": "ThreadPoolExecutor(1).submit(__import__, 'money').result()",
+}
+
+
+@pytest.mark.parametrize(("load", "right"), [("by hand", "7 7"), ("in a thread", "28 28")])
+def test_a_module_that_is_loaded_otherwise_acts_as_in_a_script(write_script, load, right):
+    write_script(MONEY, "money.py")
+    script = write_script(f"""
+        import decimal, sys, hopstep
+        from concurrent.futures import ThreadPoolExecutor
+        from importlib.util import find_spec, module_from_spec
+        @hopstep.remote
+        def precision():
+            if "money" not in sys.modules:
+                spec = find_spec("money")
+                {LOADS[load]}
+            import money
+            return decimal.getcontext().prec
+        hopstep.init(num_cpus=1)
+        print(*(hopstep.get(precision.remote()) for _ in range(2)))
+    """)
+    assert run_script(script).stdout == right + "\n"

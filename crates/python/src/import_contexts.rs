@@ -72,6 +72,8 @@ pub fn note_import_ended(py: Python<'_>) {
     // The import that made this process a worker began unseen.
     if DEPTH.replace(DEPTH.get().saturating_sub(1)) == 1
         && let Ok(Some(before)) = BEFORE.try_with(RefCell::take)
+        // As in a script, what a helper's thread sets is its own.
+        && !crate::worker::attempts::is_side_thread()
         && let Ok(changes) = changes_since(before.bind(py))
     {
         let holder = (!IS_IN_COPY.get()).then(|| thread::current().id());

@@ -8,7 +8,7 @@ import marshal
 import threading
 import weakref
 from collections.abc import Iterator
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -18,7 +18,9 @@ from hopstep._pickles import _constants
 
 # The digest of each attribute as it last came.
 _given: weakref.WeakKeyDictionary[type, dict[str, object]] = weakref.WeakKeyDictionary()
+_globals: dict[str, object] = {}
 _this_thread = threading.local()
+_CODE = FunctionType, ModuleType, type, _core.RemoteFunction
 
 
 class _Call:
@@ -38,6 +40,20 @@ def _this_call() -> _Call:
 def expect(constants: _constants.Changes) -> None:
     """Before the values of a call's refs, which may be older."""
     _this_call().constants = constants
+
+
+def note_globals(names: dict[str, Any]) -> None:
+    """The script's that came with the actor's class, before its constructor runs."""
+    data = {k: v for k, v in names.items() if k[:2] != "__" and not isinstance(v, _CODE)}
+    _globals.update({name: _digest(it, set()) for name, it in data.items()})
+
+
+def share_globals(used: dict[str, Any], actors: dict[str, Any]) -> None:
+    """A caller's function gets the actor's own, unless only the caller has changed it."""
+    for name in used.keys() & _globals.keys() & actors.keys():
+        first = _globals[name]
+        if _digest(used[name], set()) == first or _digest(actors[name], set()) != first:
+            used[name] = actors[name]
 
 
 def note(cls: type, attributes: dict[str, Any]) -> None:

@@ -15,7 +15,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from hopstep import _context, _core
-from hopstep._pickles import _annotations, _constants, _turns
+from hopstep._pickles import _annotations, _constants, _renewals, _turns
 
 # The globals of the remote function that this thread has loaded last.
 loaded = threading.local()
@@ -84,6 +84,7 @@ def _share_empty(used: dict[str, Any], file: str | None, actors: _turns.Script) 
                 actors.empty.add(name)
             if name in actors.empty and type(actors.names[name]) is type(used[name]):
                 used[name] = actors.names[name]
+        _renewals.share_globals(used, actors.names)
 
 
 def _set_state(function: FunctionType, attributes: dict[str, Any], slots: dict[str, Any]) -> None:

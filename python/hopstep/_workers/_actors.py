@@ -11,6 +11,7 @@ import traceback
 from typing import Any
 
 from hopstep import _core, actor
+from hopstep._pickles import _renewals
 
 _ASYNC_CONCURRENCY = 1000
 # Methods that every actor has.
@@ -20,6 +21,8 @@ BUILT_IN = {"__ray_ready__": lambda: True, "__ray_terminate__": actor.exit_actor
 def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: Any) -> None:
     """Serves calls until the attempt is interrupted."""
     plain = actor._plain_class(remote_class)
+    if (turn := _core.turn()) and turn.script:
+        _renewals.note_globals(turn.script.names)
     if inspect.getmembers(plain, inspect.iscoroutinefunction):
         asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
     elif concurrency and concurrency > 1:
