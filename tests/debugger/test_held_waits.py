@@ -125,3 +125,23 @@ def test_a_paused_task_holds_a_resource_through_its_actor(with_cranes, log):
         outlast_the_timeout(log)
         stop.resume()
         assert result([first, second]) == [1, 1]
+
+
+@hopstep.remote
+def find_crane(sign):
+    ref = hopstep.remote(lambda: hopstep.current().node).options(resources={"crane": 1}).remote()
+    sign.touch()
+    return hopstep.get(ref, timeout=TIMEOUT)
+
+
+def test_a_waiter_stays_by_a_paused_holder_until_another_node_is_free(with_cranes, log):
+    with_cranes(2)
+    busy = Crane.options(node="n1").remote()
+    result(busy.lift.remote())
+    with Session() as s:
+        _, stop = stop_in(s, "report", lift)
+        waiter = launch(s, find_crane, log)
+        outlast_the_timeout(log)
+        time.sleep(2 * TIMEOUT)
+        hopstep.kill(busy)
+        assert (result(waiter), stop.node) == ("n1", "n2")

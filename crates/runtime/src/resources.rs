@@ -10,7 +10,9 @@ use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Member, PeerId, Spec, Ticket, WorkerId};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
+use crate::agent::DebugAttempt;
 use crate::cluster::peers::Node;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, actors, agent, executor};
@@ -18,6 +20,8 @@ use crate::{Host, Runtime, actors, agent, executor};
 /// After this long, the newest few attempts that wait try another node.
 const PATIENCE: Duration = Duration::from_millis(100);
 const PASSED_ON: usize = 16;
+/// The id of a question that is for `Ledger::held_up`.
+const FOR_HELD: u64 = u64::MAX;
 /// A release is offered to so many kinds of demand. The others get what is left within `PATIENCE`.
 const KINDS_AT_ONCE: usize = 64;
 
@@ -29,6 +33,8 @@ pub struct Ledger {
     held: BTreeMap<Ticket, (Resources, Vec<u64>)>,
     waiting: waiting::Waiting,
     counts: BTreeMap<u64, Count>,
+    /// The waiters for which other nodes were last asked what they have free.
+    held_up: Vec<Ticket>,
     /// What the lives of each name have declared, by their numbers.
     declared: BTreeMap<String, BTreeMap<u64, Declared>>,
     /// The names that have had earlier lives than this runtime has heard of, and the number of the first that it has.
@@ -224,11 +230,31 @@ pub fn pass_on_waiting(rt: &mut Runtime<impl Host>) {
     }
     let first = if count > KINDS_AT_ONCE { rt.random.random_range(0..count) } else { 0 };
     let kinds = rt.ledger.waiting.kinds().cycle().skip(first).take(count.min(KINDS_AT_ONCE));
-    let may_move = |ticket: &Ticket| rt.executor.get(ticket).is_some_and(|it| it.leeway != Leeway::None);
     let queues = kinds.filter(|kind| are_elsewhere(rt, kind)).map(|kind| rt.ledger.waiting.queue(kind));
-    let moved = queues.flat_map(|queue| queue.rev().take(PASSED_ON).filter(may_move));
-    Vec::from_iter(moved).into_iter().for_each(|it| executor::give_up(rt, it, Some(Verdict::Bounced(None))));
+    let newest = queues.flat_map(|queue| queue.rev().take(PASSED_ON).filter(|it| may_move(rt, *it)));
+    // Debugged work that a pause holds up here would use up its time in another node's queue.
+    let (held, moved): (Vec<_>, _) =
+        newest.partition(|it| rt.executor[it].debug.is_marked() && rt.executor[it].debug.has_pause());
+    let wanted = held.iter().filter_map(|it| rt.ledger.waiting.kind_of(*it));
+    let others =
+        BTreeSet::from_iter(BTreeSet::from_iter(wanted).into_iter().flat_map(|it| nodes_with(rt, it)));
+    for node in others.into_iter().filter(|it| *it != rt.me).sample(&mut rt.random, PASSED_ON) {
+        actors::send(rt, node, ActorMessage::AskFree(FOR_HELD));
+    }
+    rt.ledger.held_up = held;
+    moved.into_iter().for_each(|it| executor::give_up(rt, it, Some(Verdict::Bounced(None))));
     rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
+}
+
+fn may_move(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    rt.executor.get(&ticket).is_some_and(|it| it.leeway != Leeway::None)
+}
+
+fn move_held_to(rt: &mut Runtime<impl Host>, node: PeerId, free: &Resources) {
+    let fits = |it: &&Ticket| rt.ledger.waiting.kind_of(**it).is_some_and(|wanted| covers(free, wanted));
+    if let Some(&ticket) = rt.ledger.held_up.iter().find(fits) {
+        executor::give_up(rt, ticket, Some(Verdict::Bounced(Some(node))));
+    }
 }
 
 pub fn list(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, only_free: bool) {
@@ -255,6 +281,9 @@ pub fn tell_free(rt: &mut Runtime<impl Host>, to: PeerId, id: u64) {
 }
 
 pub fn take_free(rt: &mut Runtime<impl Host>, from: PeerId, id: u64, free: Option<Resources>) {
+    if let Some(free) = free.as_ref().filter(|_| id == FOR_HELD) {
+        return move_held_to(rt, from, free);
+    }
     let Some(mut count) = rt.ledger.counts.remove(&id) else { return };
     let was_asked = count.unanswered.remove(&from);
     let answer = rt.peers.live.get(&from).zip(free).filter(|_| was_asked);

@@ -21,7 +21,8 @@ use crate::steps::{follow, halt, stops, stored};
 const CLIENT_READ: &str = "the result's first reader is a client that is not under `hopstep debug`";
 
 /// How long unmarked work waits for a client's answer. No eviction ends the silence of one that is suspended.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
+/// It is longer than a step waits for a silent machine, so that a stall on the way fails no step.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Claim {
     objects: Vec<ObjectId>,
