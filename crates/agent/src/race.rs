@@ -101,6 +101,13 @@ fn order_of(request: &Request) -> Option<Order> {
 /// Orders a new request if its asker has a clock.
 #[cold]
 pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Option<Duration>) {
+    // A rest between two questions about a paused job is part of the wait for that pause, and must not be charged.
+    let is_rest = |it: &crate::runtime::Request| {
+        it.objects.is_empty() && attempt_state(rt, it.by).is_some_and(|state| state.awaits_old_job)
+    };
+    if rt.requests.get(&key).is_some_and(is_rest) {
+        return;
+    }
     if let Some(lag) = take_turn(rt, key) {
         return order_request(rt, key, (lag, Some(lag)), timeout);
     }
