@@ -13,8 +13,8 @@ Subject: Workers and their processes
 
 **Fix.** `import_contexts.rs` lists what each import changed, and a thread takes what it lacks as a task ends or loads. `decimal` changes one object in place, so its fields and traps are compared one by one. Threads of a shared worker now get imports' variables too. A task pays two comparisons of counters, in place of two lengths of `sys.modules`.
 
-**Two regressions,** found by a model tester. A plug-in that a task runs by `exec_module` passes no hook, so its rounding was lost: for such a module all the task's variables are kept, as before. And an import on a helper's thread reached later tasks: that is no longer noted.
+**Three regressions,** found by a model tester. A plug-in that a task runs by `exec_module` passes no hook, so its rounding was lost: for such a module all the task's variables are kept, as before. And an import on a helper's thread reached later tasks: that is no longer noted. So did one inside `decimal.localcontext()`: its settings are now dropped if the task ends with another context.
 
-**Left.** An import inside `decimal.localcontext()` is taken to have set the worker's own context. An import that sets a variable to the value that its task has just set shows no change, and later tasks lack it.
+**Left.** That last check cannot see an `async def` task's context in a worker that has yet to use `decimal`. An import that sets a variable to the value that its task has just set shows no change, and later tasks lack it.
 
 **Test.** `test_later_tasks_get_what_an_import_set_and_nothing_of_its_tasks`.

@@ -97,11 +97,14 @@ def test_a_shared_task_has_its_own_class_settings_after_a_wait(write_script, tar
 
 LOADS = {
     "by hand": "sys.modules['money'] = m = module_from_spec(spec); spec.loader.exec_module(m)",
+    "locally": "with decimal.localcontext(): import money",
     "in a thread": "ThreadPoolExecutor(1).submit(__import__, 'money').result()",
 }
 
 
-@pytest.mark.parametrize(("load", "right"), [("by hand", "7 7"), ("in a thread", "28 28")])
+@pytest.mark.parametrize(
+    ("load", "right"), [("by hand", "7 7"), ("in a thread", "28 28"), ("locally", "28 28")]
+)
 def test_a_module_that_is_loaded_otherwise_acts_as_in_a_script(write_script, load, right):
     write_script(MONEY, "money.py")
     script = write_script(f"""

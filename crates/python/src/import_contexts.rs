@@ -2,6 +2,7 @@
 //! tasks need its settings. See journal/3500-an-import-kept-a-tasks-context.md.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,7 @@ enum Change {
     /// `decimal` changes its variable's value in place, so that holds the task's settings too.
     Decimal(&'static str, Py<PyAny>),
     Trap(Py<PyAny>, Py<PyAny>),
+    Undone,
 }
 
 /// Each with the thread whose own context has it already.
@@ -32,6 +34,8 @@ thread_local! {
     pub static IS_IN_COPY: Cell<bool> = const { Cell::new(false) };
     static TAKEN: Cell<usize> = const { Cell::new(0) };
     static DEPTH: Cell<usize> = const { Cell::new(0) };
+    /// `decimal`'s contexts that this task's imports have ended in, with the places of their changes.
+    static IN_DECIMALS: RefCell<Vec<(Py<PyAny>, Range<usize>)>> = const { RefCell::new(Vec::new()) };
     /// The variables as the outermost import began.
     static BEFORE: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
 }
@@ -77,10 +81,33 @@ pub fn note_import_ended(py: Python<'_>) {
         && let Ok(changes) = changes_since(before.bind(py))
     {
         let holder = (!IS_IN_COPY.get()).then(|| thread::current().id());
+        let decimal = copy(py).ok().filter(|_| holder.is_none()).and_then(|it| decimal_in(&it));
         let mut all = CHANGES.lock();
+        let places = all.len()..all.len() + changes.len();
+        IN_DECIMALS.with_borrow_mut(|it| it.extend(decimal.map(|it| (it.unbind(), places))));
         all.extend(changes.into_iter().map(|it| (Arc::new(it), holder)));
         COUNT.store(all.len(), Relaxed);
     }
+}
+
+fn decimal_in<'py>(context: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    context.call_method0("values").ok()?.try_iter().ok()?.flatten().find(is_decimals)
+}
+
+/// As a task ends with this context. What an import set within `decimal.localcontext()` has ended with that.
+#[inline]
+pub fn end_task(context: &Bound<'_, PyAny>) -> PyResult<()> {
+    if TAKEN.get() != COUNT.load(Relaxed) {
+        let (imports, last) = (IN_DECIMALS.take(), decimal_in(context));
+        let left = imports.iter().filter(|(decimal, _)| last.as_ref().is_some_and(|it| !it.is(decimal)));
+        let mut all = CHANGES.lock();
+        for place in left.flat_map(|(_, places)| places.clone()) {
+            if !matches!(*all[place].0, Change::Variable(..)) {
+                all[place].0 = Arc::new(Change::Undone);
+            }
+        }
+    }
+    catch_up(context.py())
 }
 
 fn changes_since(before: &Bound<'_, PyDict>) -> PyResult<Vec<Change>> {
@@ -123,6 +150,7 @@ fn take(py: Python<'_>) -> PyResult<()> {
             Change::Variable(variable, value) => drop(variable.call_method1(py, "set", (value,))?),
             Change::Decimal(field, value) => decimal()?.setattr(field, value)?,
             Change::Trap(signal, is_on) => decimal()?.getattr("traps")?.set_item(signal, is_on)?,
+            Change::Undone => {}
         }
     }
     Ok(())

@@ -61,7 +61,7 @@ impl<'py> Context<'py> {
     /// A module that the task has imported is never run again, so what it has set is kept for later tasks.
     pub fn end(self) -> PyResult<()> {
         let modules = modules(self.copy.py())?;
-        import_contexts::catch_up(self.copy.py())?;
+        import_contexts::end_task(&self.copy)?;
         if modules.len()? <= self.modules {
             return Ok(());
         }
