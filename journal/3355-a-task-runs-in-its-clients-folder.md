@@ -17,6 +17,8 @@ The cases are a SQLite database, a write to a file that the client has written, 
 
 **Cost.** Every client now has a state, of a few hundred bytes. A program that kept a database of its own on each node by a relative path must now give the absolute one.
 
+**A new bug, still open.** A model tester removed the folder in which a detached actor's maker had run, and `os.getcwd` then raised in the actor. To keep such actors in the node's folder would send their rows there again, which is worse. `test_a_detached_actor_outlasts_its_makers_folder` is expected to fail.
+
 **Left, on other machines.** A getter of `.env` that the client has never called gives its defaults. A file that an import opens by a relative path and leaves open is the node's.
 
 **Tests.** `tests/runtime/test_task_state_folder.py`.

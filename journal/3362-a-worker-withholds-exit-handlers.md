@@ -28,6 +28,8 @@ A worker decides only once it has its first task, as an import may come ahead of
 
 **Measured.** A model's study of 90 programs went from 84 that hold to 87. One of the three left is a buffer that a handler appends, which was right and now raises.
 
+**A refusal that this caused.** A model tester's handler wrote `cache_info()` by `sys.stderr.write`, and tasks raised. That now counts as `print` does. One that prints by a library, such as `tqdm.write`, must still opt in.
+
 **Left.** A handler that runs can still do what it did. A library's handler always runs, so loguru's `compression` still doubles rows.
 
 **Tests.** `tests/runtime/test_task_state_handlers.py`. The older tests of the guards now opt in, and expect what they did.

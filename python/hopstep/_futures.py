@@ -5,7 +5,6 @@ import atexit
 import concurrent.futures
 import contextlib
 import functools
-import gc
 import os
 import sys
 import threading
@@ -41,17 +40,8 @@ def run(coroutine: Coroutine[Any, Any, T]) -> T:
     try:
         return _loop.run_until_complete(_loop.create_task(coroutine))
     finally:
+        # Timers stay, as a module's cache or limiter may need them.
         asyncio.runners._cancel_all_tasks(_loop)  # type: ignore[attr-defined]
-        for timer in _timers(_loop):
-            timer.cancel()
-
-
-def _timers(loop: Any) -> list[Any]:
-    """uvloop keeps them in a set that has no name."""
-    if (scheduled := getattr(loop, "_scheduled", None)) is not None:
-        return [*scheduled]
-    sets = [it for it in gc.get_referents(loop) if type(it) is set]
-    return [it for held in sets for it in held if hasattr(it, "when")]
 
 
 def run_in_thread(coroutine: Coroutine[Any, Any, T]) -> T:

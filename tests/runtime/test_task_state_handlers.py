@@ -176,3 +176,11 @@ with Session() as session, session.marking(): call(m.f), call(m.g)
         SAVE + "atexit.register(save), atexit.register(emit, 'end')\ndef g(): ROWS.append('row')"
     )
     assert run(module, script) == "m.save client end"
+
+
+def test_one_that_only_writes_to_stderr_refuses_no_task(run):
+    module = """import sys
+row = functools.cache(lambda number: [number])
+atexit.register(lambda: sys.stderr.write(f"{row.cache_info()}"))
+def f(): row(1)"""
+    assert run(module) == "client"

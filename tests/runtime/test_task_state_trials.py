@@ -1,5 +1,7 @@
 """A repeated import's statement on PostgreSQL is refused only if it would change something."""
 
+import uuid
+
 import pytest
 import test_task_state_servers as servers
 from test_task_state_effects import TRIED
@@ -37,4 +39,45 @@ def test_it_runs_unless_the_client_has_changed_its_work(run, postgres, driver, a
     script = f"m.run({CHANGES[change]!r}), m.db.commit()\nbefore = m.f()\n"
     script += "got = tried(m.f)\nprint(got == before or got, m.f() == before)"
     outcome = "True" if change == "none" else "StateError"
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} True\n"
+
+
+HEAD = MODULE[: MODULE.index('run("create table')]
+CALLS = """
+run("create or replace temp view mine as select 1")
+run("create or replace function pg_temp.mine() returns int as 'select 1' language sql")
+assert run("select current_setting('transaction_read_only') = 'off'") == [(True,)]
+run('''create or replace function ensure() returns void language plpgsql as $$ begin
+    create table if not exists kinds (name text primary key);
+    insert into kinds values ('a') on conflict do nothing;
+    {more}
+end $$''')
+run("select ensure()"), db.commit()
+def f():
+    try: return run("select name from kinds order by name")
+    finally: db.commit()
+"""
+ADDS = "insert into kinds values ('b')"
+
+
+@pytest.mark.parametrize(
+    ("more", "change", "outcome"),
+    [
+        ("", ADDS, "True"),
+        ("", "delete from kinds", "StateError"),
+        ("delete from kinds where name <> 'a';", ADDS, "StateError"),
+        ("truncate kinds;", ADDS, "StateError"),
+    ],
+    ids=["nothing", "seeds", "deletes", "truncates"],
+)
+@pytest.mark.parametrize(("driver", "autocommit"), [("psycopg", True), ("psycopg2", False)])
+def test_a_call_runs_if_it_finds_its_work_done(
+    run, postgres, driver, autocommit, more, change, outcome
+):
+    pytest.importorskip(driver)
+    module = (HEAD + CALLS).format(driver=driver, host=postgres, autocommit=autocommit, more=more)
+    script = f"m.run({change!r}), m.db.commit()\nbefore = m.f()\n"
+    script += "got = tried(m.f)\nprint(got == before or got, m.f() == before)"
+    table = f"kinds_{uuid.uuid4().hex}"  # The server is shared.
+    module, script = (it.replace("kinds", table) for it in (module, script))
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} True\n"

@@ -69,6 +69,13 @@ def _lookup(node: ast.expr, function: FunctionType) -> object:
     return vars(holder).get(vars(node)["attr"]) if isinstance(holder, ModuleType) else None
 
 
+def _is_standard_stream(method: ast.expr, function: FunctionType) -> bool:
+    stream = isinstance(method, ast.Attribute) and _lookup(method.value, function)
+    return any(
+        stream is it for it in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__) if it
+    )
+
+
 class _Reader:
     def __init__(self, methods: list[FunctionType]) -> None:
         self._methods, self._seen = methods, set[FunctionType]()
@@ -111,6 +118,8 @@ class _Reader:
             name = getattr(node.func, "attr", getattr(node.func, "id", ""))
             is_to_file = name == "print" and any(it.arg == "file" for it in node.keywords)
             found |= Does.MORE if is_to_file and "std" not in ast.dump(node) else Does.NOTHING
+            if name == "write" and _is_standard_stream(node.func, function):
+                continue
             callee = _lookup(node.func, function)
             found |= self.of_call(callee, name, bool(node.args or node.keywords))
             # In `engine().dispose()`, the getter only finds what is to be closed.

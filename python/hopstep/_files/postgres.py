@@ -1,7 +1,7 @@
 """Has PostgreSQL itself show whether a repeated import's statement changes anything.
 
 A seed, a replaced view and a function's call are harmless only if the server is as they left it.
-So each runs once, within a savepoint. See journal/3367-the-server-judges-an-imports-statement.md.
+So each runs within a savepoint. See journal/3367-the-server-judges-an-imports-statement.md.
 """
 
 import contextlib
@@ -16,11 +16,21 @@ _IDLE, _IN_TRANSACTION = 0, 2
 _IS_READ_ONLY = "25006"
 # What is not built in has a number from 16384.
 _DEFINITIONS = """select md5(string_agg(it, '' order by it)) from (
-    select pg_get_viewdef(oid) from pg_class where relkind = 'v' and oid >= 16384
-    union all select oid || prosrc from pg_proc where oid >= 16384
-    union all select pg_get_triggerdef(oid) from pg_trigger where not tgisinternal) found (it)"""
+    select pg_get_viewdef(oid) from pg_class
+        where relkind = 'v' and oid >= 16384 and relpersistence <> 't'
+    union all select oid || prosrc from pg_proc
+        where oid >= 16384 and pronamespace::regnamespace::text not like 'pg_temp%'
+    union all select pg_get_triggerdef(t.oid) from pg_trigger t join pg_class c on c.oid = tgrelid
+        where not tgisinternal and relpersistence <> 't') found (it)"""
+# TRUNCATE gives a table a new file.
+_TABLES = """select md5(string_agg(concat_ws(' ', oid, relname, relfilenode, relnatts), ' '
+    order by oid)) from pg_class where oid >= 16384 and relpersistence <> 't'"""
 # Within a transaction, the server goes on counting and reports nothing.
-_ROWS = "select sum(n_tup_ins) from pg_stat_xact_user_tables where schemaname not like 'pg_temp%'"
+_COUNTS = "select sum({}) from pg_stat_xact_user_tables where schemaname not like 'pg_temp%'"
+_ROWS, _WRITES = _COUNTS.format("n_tup_ins"), _COUNTS.format("n_tup_ins + n_tup_upd + n_tup_del")
+_EVERYTHING = _DEFINITIONS, _TABLES, _WRITES
+# These may find their work done. The server's message names the command, in any language.
+_MAY_DO_NOTHING = re.compile(r"\b(?:CREATE|ALTER TABLE|INSERT)\b")
 
 
 class Changes(Exception):
@@ -43,15 +53,19 @@ def trial(cursor: Any, text: str, is_constant: Callable[[], bool]) -> "Trial | N
     only_calls = all(
         re.match(r"select\b.*\w ?\((?!.*\bfor (?:update|share|no|key)\b)", it) for it in parts
     )
-    if not (sows or replaces or (parts and only_calls)):
+    if sows or replaces:
+        return Trial(connection, (_DEFINITIONS,) * replaces + (_ROWS,) * sows)
+    if not (parts and only_calls):
         return None
-    return Trial(connection, sows, replaces, only_calls)
+    # It would find our own setting.
+    reads_settings = any(re.search(r"\b(?:current_setting|pg_settings)\b", it) for it in parts)
+    return Trial(connection, _EVERYTHING if reads_settings else ())
 
 
 class Trial:
-    def __init__(self, connection: Any, sows: bool, replaces: bool, only_calls: bool) -> None:
-        self._connection = connection
-        self._sows, self._replaces, self._only_calls = sows, replaces, only_calls
+    def __init__(self, connection: Any, questions: tuple[str, ...]) -> None:
+        """With no `questions` it runs read-only, which also guards what no rollback undoes."""
+        self._connection, self._questions = connection, questions
         self._is_alone = connection.autocommit and connection.info.transaction_status == _IDLE
 
     def run(self, call: Callable[[], Any], kind: Any) -> Any:
@@ -63,13 +77,13 @@ class Trial:
                 return cursor.description and repr(cursor.fetchone())
 
         def look() -> object:
-            return self._replaces and ask(_DEFINITIONS), self._sows and ask(_ROWS)
+            return [ask(it) for it in self._questions]
 
         undo = "rollback" if self._is_alone else "rollback to hopstep"
         try:
             ask("begin" if self._is_alone else "savepoint hopstep")
             before = look()
-            if self._only_calls:
+            if not self._questions:
                 ask("set local transaction_read_only = on")
         except self._connection.Error:
             # Other servers speak PostgreSQL's protocol, and lack some of this.
@@ -83,9 +97,11 @@ class Trial:
             # Any other error leaves the program's transaction as it would have.
             if (writes or self._is_alone) and not self._connection.closed:
                 ask(undo)
-            if writes and self._only_calls:
+            if self._questions or not writes:
+                raise
+            if not _MAY_DO_NOTHING.search(str(error).partition("\n")[0]):
                 raise Changes from None
-            raise
+            return Trial(self._connection, _EVERYTHING).run(call, kind)
         if look() != before:
             ask(undo)
             raise Changes
