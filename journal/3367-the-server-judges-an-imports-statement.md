@@ -2,7 +2,7 @@
 
 Subject: Code, files and packages
 
-**Problem.** Each worker's import brought back a row that the client had deleted, undid its `CREATE OR REPLACE`, and called a server's function again. [An earlier pass](2564-every-row-on-lost-rows-and-differences.md) knew no design, as a read and a write are the same `send`.
+**Problem.** Each worker's import brought back a row that the client had deleted, undid its `CREATE OR REPLACE`, and called a server's function again. [An earlier pass](2564-the-rows-after-a-second-pass.md) knew no design, as a read and a write are the same `send`.
 
 | option | verdict |
 |---|---|
