@@ -103,14 +103,15 @@ fn an_earlier_attempts_later_call_of_the_function_keeps_its_timers() {
     assert!(!stands_still(&mut bench, other, &[]), "open bug: its timers are stopped");
 }
 
-/// An expected failure. The timers of a launch that asks are stopped, though nobody will read this one's caller.
+/// The timers of a launch that asks are stopped, though nobody will read this one's caller.
 #[test]
-fn a_launch_on_an_evicted_node_still_gets_no_answer() {
+#[should_panic(expected = "open bug")]
+fn a_launch_on_an_evicted_node_is_answered() {
     let mut bench = Bench::new();
     bench.engine.on_member(&member(N2, false));
     let question = Question { job: JOB, chain: retried().into(), submitters: Default::default() };
     bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Asks(question))));
-    assert!(bench.sent().iter().all(|(peer, _)| *peer != N2));
+    assert!(bench.sent().iter().any(|(peer, _)| *peer == N2), "open bug: it gets no answer");
 }
 
 #[test]

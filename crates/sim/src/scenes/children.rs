@@ -707,9 +707,10 @@ fn a_timed_task_that_ends_above_a_pause_leaves_no_alarm() {
     assert!(!scene.node.timers.is_set(alarm));
 }
 
-/// An expected failure. Their arguments do not fit in one message, so only this node knows of the children.
+/// Their arguments do not fit in one message, so only this node knows of the children.
 #[test]
-fn a_raising_tasks_children_still_stay_behind_if_they_are_too_large() {
+#[should_panic(expected = "open bug")]
+fn a_raising_tasks_children_are_passed_up_however_large() {
     let passed_up = |bytes_each: usize| {
         let mut scene = Scene::new();
         let mut parent = call(TaskId { origin: 1 << 62 | 7, serial: 1 });
@@ -729,5 +730,5 @@ fn a_raising_tasks_children_still_stay_behind_if_they_are_too_large() {
         scene.last_transfer().returned_refs.len()
     };
     assert_eq!(passed_up(1), 10);
-    assert!(passed_up(1 << 30) < 10, "this is mended: ask for all ten, and drop the issue");
+    assert_eq!(passed_up(1 << 30), 10, "open bug: some stay behind");
 }
