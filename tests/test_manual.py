@@ -110,7 +110,7 @@ def test_every_test_that_the_known_issues_name_exists():
     files = [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")]
     defined = {name for it in files for name in re.findall(r"(?:def|fn) (\w+)", it.read_text())}
     assert names_in_known_issues()
-    assert names_in_known_issues() - defined == set()
+    assert names_in_known_issues() - defined - {it.stem for it in files} == set()
 
 
 @pytest.mark.debugger
@@ -125,4 +125,6 @@ def test_every_expected_failure_has_a_row_in_the_known_issues():
     assert collected.returncode == 0, collected.stdout
     expected_failures = set(re.findall(r"^tests/\S+?::(\w+)", collected.stdout, re.MULTILINE))
     assert expected_failures
+    expected_failures.remove("test_script_of_an_open_bug")
+    expected_failures.update(re.findall(r"::test_script_of_an_open_bug\[(\w+)", collected.stdout))
     assert expected_failures - names_in_known_issues() == set()

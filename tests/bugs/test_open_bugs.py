@@ -17,23 +17,15 @@ import pytest
 SCRIPTS = sorted(Path(__file__).parent.glob("*/[a-z]*.py"))
 LIMIT = 200
 PR_SET_CHILD_SUBREAPER = 36
-ONLY_BY_HAND = {
-    "needs gigabytes or a hundred nodes": {
-        "catch_in_a_large_job_evicts_its_node",
-        "detach_evicts_its_node",
-        "logpoint_fills_the_nodes_memory",
-        "resume_evicts_its_node",
-        "retry_above_many_stops_adopts_none",
-        "stop_on_a_dedicated_voter_comes_late",
-        "suspended_debugger_passes_the_pause_limit",
-    },
-    "freezes or breaks a file system": {
-        "failed_sync_destroys_the_store_at_the_next_boot",
-        "hung_disk_holds_jobs_on_a_node_that_stays_up",
-        "leader_whose_disk_stalls_is_evicted_and_kills_its_tasks",
-    },
-}
+ONLY_BY_HAND = {"hung_disk_holds_jobs_on_a_node_that_stays_up": "freezes a file system"}
 """These could harm other tests."""
+MENDED = {
+    "lost_majority_fails_a_paused_method",
+    "named_actor_dies_with_the_oldest_node",
+    "value_with_no_room_kills_the_whole_actor",
+    "values_fill_the_whole_disk",
+}
+"""These are the only tests of their fixes."""
 
 
 class BugShows(AssertionError):
@@ -77,11 +69,21 @@ def end_descendants():
 @pytest.mark.debugger
 @pytest.mark.timeout(LIMIT + 30)
 @pytest.mark.xfail(raises=BugShows, strict=False)
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda it: it.stem)
+@pytest.mark.parametrize(
+    "script", [it for it in SCRIPTS if it.stem not in MENDED], ids=lambda it: it.stem
+)
 def test_script_of_an_open_bug(script, tmp_path):
-    for reason, names in ONLY_BY_HAND.items():
-        if script.stem in names:
-            pytest.skip(f"run {script.name} by hand, as it {reason}")
+    if reason := ONLY_BY_HAND.get(script.stem):
+        pytest.skip(f"run {script.name} by hand, as it {reason}")
+    judge(script, tmp_path / "log")
+
+
+@pytest.mark.debugger
+@pytest.mark.timeout(LIMIT + 30)
+@pytest.mark.parametrize(
+    "script", [it for it in SCRIPTS if it.stem in MENDED], ids=lambda it: it.stem
+)
+def test_script_of_a_mended_bug(script, tmp_path):
     judge(script, tmp_path / "log")
 
 
