@@ -7,31 +7,31 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 
 | subject | entries |
 |---|---|
-| [The marker, steps and `follow`](#the-marker-steps-and-follow) | 45 |
-| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 31 |
-| [Holds, timeouts and races](#holds-timeouts-and-races) | 77 |
-| [Adoption and second copies](#adoption-and-second-copies) | 70 |
-| [The tracer and breakpoints](#the-tracer-and-breakpoints) | 28 |
+| [The marker, steps and `follow`](#the-marker-steps-and-follow) | 46 |
+| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 33 |
+| [Holds, timeouts and races](#holds-timeouts-and-races) | 80 |
+| [Adoption and second copies](#adoption-and-second-copies) | 73 |
+| [The tracer and breakpoints](#the-tracer-and-breakpoints) | 29 |
 | [Looking at values](#looking-at-values) | 23 |
-| [Records and copies](#records-and-copies) | 7 |
+| [Records and copies](#records-and-copies) | 13 |
 | [Front ends and debugged scripts](#front-ends-and-debugged-scripts) | 29 |
-| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 77 |
-| [Actors and resources](#actors-and-resources) | 23 |
-| [Refs and large values](#refs-and-large-values) | 54 |
-| [Workers and their processes](#workers-and-their-processes) | 34 |
-| [Memory](#memory) | 39 |
-| [Pickles, errors and a script's values](#pickles-errors-and-a-scripts-values) | 40 |
-| [Code, files and packages](#code-files-and-packages) | 130 |
-| [Module state](#module-state) | 130 |
+| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 79 |
+| [Actors and resources](#actors-and-resources) | 43 |
+| [Refs and large values](#refs-and-large-values) | 55 |
+| [Workers and their processes](#workers-and-their-processes) | 39 |
+| [Memory](#memory) | 41 |
+| [Pickles, errors and a script's values](#pickles-errors-and-a-scripts-values) | 43 |
+| [Code, files and packages](#code-files-and-packages) | 137 |
+| [Module state](#module-state) | 136 |
 | [Links and clients](#links-and-clients) | 17 |
 | [Membership and draining](#membership-and-draining) | 23 |
-| [Saved jobs and their store](#saved-jobs-and-their-store) | 27 |
-| [Restarts, backups and recovery](#restarts-backups-and-recovery) | 86 |
-| [Operating and security](#operating-and-security) | 47 |
-| [Speed and its measurement](#speed-and-its-measurement) | 41 |
+| [Saved jobs and their store](#saved-jobs-and-their-store) | 37 |
+| [Restarts, backups and recovery](#restarts-backups-and-recovery) | 87 |
+| [Operating and security](#operating-and-security) | 52 |
+| [Speed and its measurement](#speed-and-its-measurement) | 42 |
 | [Scale](#scale) | 45 |
 | [The simulation and fuzzing](#the-simulation-and-fuzzing) | 21 |
-| [Checks from outside, and users' trials](#checks-from-outside-and-users-trials) | 47 |
+| [Checks from outside, and users' trials](#checks-from-outside-and-users-trials) | 48 |
 | [Tests and their reviews](#tests-and-their-reviews) | 34 |
 | [The code's structure, and its reviews](#the-codes-structure-and-its-reviews) | 15 |
 
@@ -82,6 +82,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1184 [A step that landed in a finder](1184-a-step-that-landed-in-a-finder.md)
 - 1230 [Why marked tasks started late](1230-why-marked-tasks-started-late.md)
 - 3090 [The debugger's fine rules](3090-the-debuggers-fine-rules.md)
+- 3307 [A reader's claim came too early, or took too long](3307-a-readers-claim-came-at-the-wrong-time.md)
 
 ## Attach, catch and a session's life
 
@@ -116,6 +117,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2761 [What a stop has locked](2761-what-a-stop-has-locked.md)
 - 2904 [A wait for the session is a pause](2904-a-wait-for-the-session-is-a-pause.md)
 - 3154 [A catch in a wide job](3154-a-catch-in-a-wide-job.md)
+- 3157 [Pauses beside a suspended debugger](3157-pauses-beside-a-suspended-debugger.md)
+- 3305 [`hold=` stopped at the job's edge](3305-hold-stopped-at-the-jobs-edge.md)
 
 ## Holds, timeouts and races
 
@@ -196,6 +199,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3151 [A wide wait beside a pause](3151-a-wide-wait-beside-a-pause.md)
 - 3301 [A release stopped short of the pause, and a shared actor hung](3301-a-release-stopped-short-of-the-pause.md)
 - 3302 [A next owner charged a waiting job the whole pause](3302-a-next-owner-charged-a-waiting-job-the-pause.md)
+- 3306 [A pause stopped a shared actor's clock](3306-a-pause-stopped-a-shared-actors-clock.md)
+- 3308 [Three more waits that no pause held](3308-three-more-waits-that-no-pause-held.md)
+- 3310 [A waiter for a paused task's GPU spent its time elsewhere](3310-a-waiter-for-a-paused-gpu-spent-its-time-elsewhere.md)
 
 ## Adoption and second copies
 
@@ -267,7 +273,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2921 [Nineteen seeds, traced](2921-nineteen-seeds.md)
 - 2963 [A count of seeds, after the nineteen](2963-a-count-of-seeds.md)
 - 3040 [A drop waits for the worker](3040-a-drop-waits-for-the-worker.md)
+- 3164 [Resets that adoption misses](3164-resets-that-adoption-misses.md)
 - 3300 [An actor's restart was taken for a retry](3300-an-actors-restart-was-taken-for-a-retry.md)
+- 3303 [Adopting only what nobody could tell](3303-adopting-only-what-nobody-could-tell.md)
+- 3309 [A wide retry hung the session](3309-a-wide-retry-hung-the-session.md)
 - 3350 [Production read its own bytecode to print a ref](3350-production-read-its-own-bytecode.md)
 
 ## The tracer and breakpoints
@@ -300,6 +309,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 824 [Three known issues that stay](824-three-rows-that-stay.md)
 - 1460 [A first step ran past its line](1460-a-first-step-ran-past-its-line.md)
 - 2111 [A paused thread ran on in silence](2111-a-paused-thread-ran-on-in-silence.md)
+- 3156 [A logpoint filled its node](3156-a-logpoint-filled-its-node.md)
 
 ## Looking at values
 
@@ -334,8 +344,14 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2660 [Confining a copy](2660-confining-a-copy.md)
 - 2661 [A whole version of a database](2661-a-whole-version-of-a-database.md)
 - 2762 [`back` from a value that a `get` returned](2762-back-from-a-read.md)
+- 3162 [What the merge of a fix misses](3162-what-the-merge-of-a-fix-misses.md)
+- 3163 [A copy's command outlives it](3163-a-copys-command-outlives-it.md)
+- 3365 [A reopened task drew other numbers after setstate](3365-a-reopened-task-drew-other-numbers.md)
 - 3400 [A copy wrote to production as it ended](3400-a-copy-is-killed.md)
 - 3402 [A paused copy held production's actors and memory, and passed for its order](3402-a-copy-holds-nothing.md)
+- 3404 [A copy read a torn database, and files that never were](3404-a-copy-read-files-that-never-were.md)
+- 3405 [A copy could not reach PostgreSQL through psycopg 3](3405-a-connect-that-keeps-the-lock.md)
+- 3406 [A record showed an attempt that did not answer](3406-a-record-says-only-what-is-known.md)
 
 ## Front ends and debugged scripts
 
@@ -448,6 +464,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2880 [In a rush, only jobs that can end in time](2880-jobs-that-can-end-in-time.md)
 - 3085 [The fine rules of tasks and actors](3085-the-fine-rules-of-tasks.md)
 - 3155 [A pin holds while its node serves](3155-a-pin-holds-while-its-node-serves.md)
+- 3158 [A retry waited beside an idle node](3158-a-retry-waited-beside-an-idle-node.md)
+- 3304 [A record alone made work special](3304-a-record-alone-made-work-special.md)
 
 ## Actors and resources
 
@@ -474,6 +492,26 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3263 [Calls started out of order after a lost majority](3263-calls-out-of-order-after-a-lost-majority.md)
 - 3264 [A saved job stored a false death of an actor](3264-a-saved-job-stored-a-false-death.md)
 - 3265 [A call in `finally` was dropped](3265-a-call-in-finally-was-dropped.md)
+- 3266 [A call ran with an earlier call's globals](3266-a-call-ran-with-earlier-globals.md)
+- 3267 [A method's writes were never judged](3267-a-method-was-never-judged.md)
+- 3268 [A missing value ended a whole actor](3268-a-missing-value-ended-a-whole-actor.md)
+- 3269 [A retry met its abandoned attempt's actor](3269-a-retry-met-its-old-actor.md)
+- 3270 [A cached ref was lost with its first caller](3270-a-cached-ref-went-with-its-first-caller.md)
+- 3271 [A named actor ended with the oldest node](3271-a-named-actor-ended-with-the-oldest-node.md)
+- 3273 [An actor's output came late or never](3273-an-actors-output-came-late-or-never.md)
+- 3274 [A captured handle kept its actor](3274-a-captured-handle-kept-its-actor.md)
+- 3277 [Calls were lost with an ended task's node](3277-calls-were-lost-with-an-ended-tasks-node.md)
+- 3278 [An actor lost a ref with a node that had only passed it on](3278-an-actor-lost-a-ref-with-a-bystander.md)
+- 3279 [A returned call lost its argument](3279-a-returned-call-lost-its-argument.md)
+- 3281 [Six sixths of a GPU did not fit in one](3281-six-sixths-did-not-fit.md)
+- 3282 [A lost majority failed a paused call](3282-a-lost-majority-failed-a-paused-call.md)
+- 3283 [Two faults that the actors' fixes made](3283-two-faults-of-the-actors-fixes.md)
+- 3284 [A pool lost a result to another value's error](3284-a-pool-lost-a-result-to-anothers-error.md)
+- 3285 [One zone held every copy of a will](3285-a-zone-held-every-copy-of-a-will.md)
+- 3286 [Three more faults that the actors' fixes made](3286-three-more-faults-of-the-actors-fixes.md)
+- 3503 [A call told its actor nothing of the client's files](3503-a-call-told-its-actor-nothing.md)
+- 3504 [A call's threads lost its labels](3504-a-calls-threads-lost-its-labels.md)
+- 3507 [An actor kept an old class setting](3507-an-actor-kept-an-old-class-setting.md)
 
 ## Refs and large values
 
@@ -531,6 +569,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2920 [A task that raises passes its children up](2920-a-raising-tasks-children.md)
 - 2924 [A killed client's returned refs, a third time (open)](2924-a-killed-clients-refs-a-third-time.md)
 - 3250 [A file's name mapped another client's value](3250-a-name-that-mapped-anothers-value.md)
+- 3276 [Values filled the whole disk](3276-values-filled-the-disk.md)
 
 ## Workers and their processes
 
@@ -568,6 +607,11 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3150 [Bursts take turns](3150-bursts-take-turns.md)
 - 3259 [A forked child answered for its actor](3259-a-forked-child-answered-for-its-actor.md)
 - 3358 [A timer fired in a later task](3358-a-timer-fired-in-a-later-task.md)
+- 3363 [A library's thread kept its first task](3363-a-librarys-thread-kept-its-first-task.md)
+- 3364 [A pool of interpreters failed in a task](3364-a-pool-of-interpreters-failed.md)
+- 3462 [A killed node's subprocess still runs beside a retry](3462-a-killed-nodes-subprocess-still-runs-beside-a-retry.md)
+- 3500 [An import kept a task's context for later tasks](3500-an-import-kept-a-tasks-context.md)
+- 3502 [A shared task got a neighbour's settings](3502-a-shared-task-got-a-neighbours-settings.md)
 
 ## Memory
 
@@ -610,6 +654,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2022 [A small job stalled on a nearly full node (open)](2022-a-stall-in-the-last-sixteenth.md)
 - 3070 [A soak with cells and copies](3070-a-soak-with-cells-and-copies.md)
 - 3153 [A pause kept its function's turn](3153-a-pause-kept-its-functions-turn.md)
+- 3275 [An actor's memory was given twice](3275-an-actors-memory-was-given-twice.md)
+- 3280 [A task's calls were never held back](3280-a-tasks-calls-were-never-held-back.md)
 
 ## Pickles, errors and a script's values
 
@@ -653,6 +699,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1304 [An error lost its assigned fields](1304-an-errors-assigned-fields.md)
 - 2024 [An error lost its `characters_written`](2024-characters-written.md)
 - 2058 [An error of psycopg2 lost its `pgcode`](2058-an-error-lost-its-pgcode.md)
+- 3371 [A global from `sys` failed tasks](3371-float-info-failed-tasks.md)
+- 3506 [Derived definitions lost the script's annotations](3506-derived-definitions-lost-annotations.md)
+- 3508 [Two runs' classes became one](3508-two-runs-classes-became-one.md)
 
 ## Code, files and packages
 
@@ -786,6 +835,13 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3354 [A set-up found hopstep as its caller](3354-a-set-up-found-hopstep-as-its-caller.md)
 - 3355 [A task runs in its client's folder](3355-a-task-runs-in-its-clients-folder.md)
 - 3360 [A replaced folder of data was no longer watched](3360-a-replaced-folder-was-no-longer-watched.md)
+- 3362 [A worker withholds the program's exit handlers](3362-a-worker-withholds-exit-handlers.md)
+- 3366 [Two holes in the fence that a review read](3366-two-holes-in-the-fence-that-were-read.md)
+- 3367 [The server judges an import's statement](3367-the-server-judges-an-imports-statement.md)
+- 3370 [Only the script's disk was fenced](3370-only-the-scripts-disk-was-fenced.md)
+- 3455 [A full disk failed jobs that wrote nothing](3455-a-full-disk-failed-jobs-that-wrote-nothing.md)
+- 3456 [A half-removed working folder was used again](3456-a-half-removed-working-dir-was-used-again.md)
+- 3457 [A node used a folder that it might not read](3457-a-node-used-a-folder-that-it-might-not-read.md)
 
 ## Module state
 
@@ -916,9 +972,15 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2445 [Small differences from the plain call](2445-settings-that-missed-tasks.md)
 - 2882 [A process for each launch, and what else is slow](2882-a-process-for-each-launch.md)
 - 3086 [The fine rules of module state](3086-the-fine-rules-of-module-state.md)
+- 3272 [A log record had another launch's context and handler](3272-a-record-had-anothers-context.md)
 - 3351 [Comparing a connection ran queries](3351-comparing-a-connection-ran-queries.md)
 - 3356 [A setting that was set back stayed as its import left it](3356-a-setting-that-was-set-back.md)
+- 3357 [A buffer and its writer came apart](3357-a-buffer-and-its-writer-came-apart.md)
 - 3359 [A removed log handler still wrote](3359-a-removed-log-handler-still-wrote.md)
+- 3368 [Workers handed out the same numbers](3368-workers-handed-out-the-same-numbers.md)
+- 3369 [structlog's exception lost its traceback](3369-structlog-lost-its-traceback.md)
+- 3501 [A scratch file that nobody judged](3501-a-scratch-file-that-nobody-judged.md)
+- 3505 [A module's remote partial was not found](3505-a-remote-partial-was-not-found.md)
 
 ## Links and clients
 
@@ -994,7 +1056,17 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2941 [What outlives a job](2941-what-outlives-a-job.md)
 - 3201 [Voters compare digests of their jobs and results](3201-voters-compare-digests.md)
 - 3202 [Results expired while the witness was away](3202-results-expired-while-the-witness-was-away.md)
+- 3208 [A failed sync destroyed the store at the next boot](3208-a-failed-sync-destroyed-the-store-at-the-next-boot.md)
+- 3209 [One failed read stopped saving](3209-one-failed-read-stopped-saving.md)
+- 3210 [A bad sector was not taken for damage](3210-a-bad-sector-was-not-taken-for-damage.md)
 - 3403 [`--code` saved the unfixed answer, and dropped the client's settings](3403-a-fix-is-merged-three-ways.md)
+- 3450 [A takeover charged a join to the deadline](3450-a-takeover-charged-a-join-to-the-deadline.md)
+- 3451 [A backup attempt forgot a join](3451-a-backup-attempt-forgot-a-join.md)
+- 3452 [A deadline ends the wait for an endless child](3452-a-deadline-ends-the-wait-for-an-endless-child.md)
+- 3453 [A saved job was refused a resource that a node had had](3453-a-saved-job-was-refused-a-resource-that-a-node-had-had.md)
+- 3454 [An old cancel ended the tasks of a retry](3454-an-old-cancel-ended-a-retrys-tasks.md)
+- 3459 [A retry kept the slot that it waited for](3459-a-retry-kept-the-slot-that-it-waited-for.md)
+- 3463 [A retry still runs beside a shared task's thread](3463-a-retry-still-runs-beside-a-shared-tasks-thread.md)
 
 ## Restarts, backups and recovery
 
@@ -1084,6 +1156,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3203 [A leader kept a witness that it could only read](3203-a-leader-kept-a-read-only-witness.md)
 - 3205 [New credentials dropped the witness, and none was the default](3205-new-credentials-dropped-the-witness.md)
 - 3206 [Four ways in which abandoned nodes saved again](3206-four-ways-in-which-abandoned-nodes-saved-again.md)
+- 3211 [Far voters never compared their stores](3211-far-voters-never-compared-their-stores.md)
 
 ## Operating and security
 
@@ -1133,7 +1206,12 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2981 [A host name says how others reach a node, not where it listens](2981-names-and-containers.md)
 - 3088 [The fine rules of operating a cluster](3088-the-fine-rules-of-operating.md)
 - 3204 [A rollback undid a revocation while a voter was missing](3204-a-rollback-undid-a-revocation-in-the-interim.md)
+- 3372 [A linked cluster file lost its credential](3372-a-linked-cluster-file-lost-its-credential.md)
 - 3401 [A kept file let an engineer kill another user's actor](3401-a-kept-file-opened-anothers-actors.md)
+- 3407 [`top` advised cancelling the wrong user's work, and charts hid an outage](3407-top-blamed-the-wrong-user.md)
+- 3458 [A stalled log had its node evicted](3458-a-stalled-log-had-its-node-evicted.md)
+- 3460 [A restart forgot a silent node](3460-a-restart-forgot-a-silent-node.md)
+- 3461 [Two cancels denied a running job](3461-two-cancels-denied-a-running-job.md)
 
 ## Speed and its measurement
 
@@ -1178,6 +1256,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3100 [The manual's figures of earlier builds, on one host](3100-the-manuals-figures-of-earlier-builds.md)
 - 3101 [Measuring 0.7.0](3101-measuring-0.7.0.md)
 - 3102 [The fine rules of the benchmark](3102-the-fine-rules-of-the-benchmark.md)
+- 3160 [What the fixes cost the Kestrel run](3160-what-the-fixes-cost-the-kestrel-run.md)
 
 ## Scale
 
@@ -1300,6 +1379,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3080 [The evidence for the known issues that have no test](3080-the-evidence-for-untested-issues.md)
 - 3089 [Halving the runtime's manual](3089-halving-the-runtime-manual.md)
 - 3120 [A new reader follows the short manual](3120-a-new-reader-follows-the-short-manual.md)
+- 3161 [The testers' scripts after the fixes](3161-the-testers-scripts-after-the-fixes.md)
 
 ## Tests and their reviews
 

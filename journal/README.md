@@ -27,6 +27,8 @@ This page lists the main decisions that are current. [The index](INDEX.md) lists
 | What bounds a pause of a customer's call? | The task's node counts the time, and detaches the job at the limit, even if the debugger is frozen. | [2760](2760-a-limit-on-pausing-production.md) |
 | How can a job that has ended be stepped through? | Its worker records all that each task read. The session runs that task again as a marked job, which is answered from the record. | [1160](1160-tapes.md), [1161](1161-a-run-from-a-tape-is-a-marked-job.md) |
 | How can a live call be debugged without holding it? | It runs again as a copy, whose writes a seccomp filter sends to a private layer. | [2660](2660-confining-a-copy.md), [2661](2661-a-whole-version-of-a-database.md) |
+| What keeps a thousand resumes from starving a node? | They take turns, about as many at once as the node has slots. | [3150](3150-bursts-take-turns.md) |
+| How does `--code` keep the client's settings? | It imports the old code and the new, merges three ways, and refuses a conflict by name. | [3403](3403-a-fix-is-merged-three-ways.md) |
 | Which actors may stop? | Those that only the session's own work has made and called. | [1270](1270-the-debugger-in-actors.md) |
 
 ### Running tasks
@@ -44,6 +46,7 @@ This page lists the main decisions that are current. [The index](INDEX.md) lists
 | How does code reach a worker? | The client sends the source text of its modules, read soon after their import. | [28](28-shipping-code.md) |
 | What does a task see of its modules' state? | Settings travel from the client, and set-ups run again in the worker. | [830](830-one-rule-for-module-state.md) |
 | What keeps a repeated import from destroying files? | The node traces the import, and judges each system call. | [2420](2420-a-fence-at-the-system-call.md) |
+| Does a worker run the program's exit handlers? | No, unless they only close or flush. A task that leaves data for one raises. | [3362](3362-a-worker-withholds-exit-handlers.md) |
 | What is an actor? | A task that does not return. Each call of a method is a task that its caller owns. | [1170](1170-actors.md) |
 
 ### Surviving faults
@@ -54,6 +57,7 @@ This page lists the main decisions that are current. [The index](INDEX.md) lists
 | When is a node declared dead? | After two rounds among the voters, so that no evicted node can still get a lease. | [16](16-eviction.md) |
 | What if a disk comes back old or empty? | The node does not vote until it has learnt how far the log had got. A vote belongs to one store, and not to a name. | [15](15-old-disks.md), [1250](1250-a-vote-belongs-to-one-store.md) |
 | May a majority go on after every voter has stopped? | No. Saving waits for all of them or for an operator, as a disk that was rolled back looks sound. | [800](800-saving-waits-for-every-voter.md) |
+| What keeps the log from forking? | A start with no intact majority begins a new branch, and voters compare digests. | [3200](3200-branches-of-the-log.md), [3201](3201-voters-compare-digests.md) |
 | What catches a rollback of whole machines? | A witness: a folder outside the cluster that names the last confirmed entry. | [2460](2460-a-witness-outside-the-cluster.md) |
 | When has a saved job ended? | When its tasks have. Each waits for its unread children before it returns. | [2491](2491-a-saved-job-ends-when-its-tasks-have.md) |
 | How is a failed saved job run again? | As a new job whose id is a hash of the old one's, so two retries make one job. | [2741](2741-retrying-a-saved-job.md) |

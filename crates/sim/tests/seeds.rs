@@ -76,21 +76,24 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
     assert_eq!(hopstep_sim::fleet::run(100), None);
 }
 
-/// Expected failures, each only of its own rule. They are not strict, as any change can give a seed another run.
+/// Each must still show its own bug. Any change can give a seed another run.
 #[test]
+#[should_panic(expected = "open bug")]
 fn the_known_seeds_break_no_rule() {
-    for (seed, rule) in [
+    let known = [
         (2043014988, "other timeouts fire"),
-        (3043029425, "other timeouts fire"),
-        (4043029008, "other timeouts fire"),
+        (3043003146, "other timeouts fire"),
         (2043007648, "a wait's timeout stays stopped"),
+        (1000100579, "a wait's timeout stays stopped"),
+        (2043008257, "copy stands still"),
         (4043031000, "fails only for a reason"),
         (5042029113, "no wait time out"),
         (3042054368, "ends within 5 s"),
-    ] {
-        match hopstep_sim::run(seed, false) {
-            Ok(_) => println!("{seed} does not show its open bug now: find another, or drop the issue"),
-            Err(broken) => assert!(broken.rule.contains(rule), "{seed} breaks {:?}", broken.rule),
-        }
+    ];
+    let broken = known.map(|(seed, _)| hopstep_sim::run(seed, false).err().map(|it| it.rule));
+    for ((seed, rule), broken) in known.into_iter().zip(broken) {
+        let breaks_it = broken.is_some_and(|it| it.contains(rule));
+        assert!(breaks_it, "{seed} does not break {rule:?} now: find another, or drop the issue");
     }
+    assert_eq!(broken, [None; 8], "open bug");
 }
