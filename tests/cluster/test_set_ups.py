@@ -40,6 +40,25 @@ def start(tmp_path):
 
 
 @pytest.mark.parametrize("options", [[], ["--listen=n0:7411"]], ids=["listed", "given"])
+def test_a_node_whose_own_name_is_loopback_opens_no_other_interface(start, write_script, options):
+    before = [*WITH_HOSTS, write_script("127.0.1.1 n0\n", "own")]
+    _, said = start("n0=n0:7411", "--found", *options, before=before)
+    eventually(lambda: "is serving" in said(), PATIENCE)
+    assert "is listening on 127.0.1.1:7411" in said() and "--listen 0.0.0.0:7411" in said()
+
+
+def test_such_a_node_is_refused_if_it_lists_another_machine(start, write_script):
+    before = [*WITH_HOSTS, write_script("127.0.1.1 n0\n", "own")]
+    node, said = start("n0=n0:7411", "--join=10.0.0.2:7411", before=before)
+    assert node.wait(PATIENCE) == 1
+    assert "n0:7411 is 127.0.1.1" in said() and "--listen 0.0.0.0:7411" in said()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [["--listen=0.0.0.0:7411"], ["--listen=10.0.0.1:7411", "--advertise=n0:7411"]],
+    ids=["everywhere", "own address"],
+)
 def test_others_reach_a_node_whose_own_name_is_loopback(start, write_script, tmp_path, options):
     own, others = write_script("127.0.1.1 n0\n", "own"), write_script("10.0.0.1 n0\n", "others")
     before = ["sh", "-ec", 'ip addr add 10.0.0.1 dev lo; exec "$@"', "sh", *WITH_HOSTS, own]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hopstep_net::{Authority, Cluster, NodeAddress};
-use hopstep_protocol::{Identity, Role};
+use hopstep_protocol::{Identity, OPERATOR, Role};
 
 pub const CLUSTER_FILE: &str = "cluster.json";
 pub const AUTHORITY_FILE: &str = "authority.pem";
@@ -25,7 +25,7 @@ pub fn make_private(folder: &Path) -> Result<PathBuf> {
 pub fn ensure_credentials(folder: &Path) -> Result<()> {
     let authority = folder.join(AUTHORITY_FILE);
     for (file, user, role) in
-        [(NODE_CREDENTIAL, "node", Role::Node), (OPERATOR_CREDENTIAL, "operator", Role::Operator)]
+        [(NODE_CREDENTIAL, "node", Role::Node), (OPERATOR_CREDENTIAL, OPERATOR, Role::Operator)]
     {
         if !folder.join(file).exists() {
             if !authority.exists() {
@@ -42,6 +42,14 @@ pub fn ensure_credentials(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A node's credential, and where the cluster's other keys may have been left on its machine.
+pub fn keys_beside(credential: &Path, cluster: Option<&Path>) -> std::io::Result<Vec<PathBuf>> {
+    let names = [AUTHORITY_FILE, NODE_CREDENTIAL, OPERATOR_CREDENTIAL];
+    let beside =
+        cluster.into_iter().chain([credential]).flat_map(|it| names.map(|name| it.with_file_name(name)));
+    beside.chain([credential.into()]).map(std::path::absolute).collect()
 }
 
 /// Writes the folder's `cluster.json`, which uses the operator's credential.

@@ -1,9 +1,9 @@
 //! Where a node listens, and the address that it gives to the others.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 
-use anyhow::anyhow;
+use anyhow::{Result, anyhow, ensure};
 use hopstep_node::Config;
 
 const DEFAULT: &str = "127.0.0.1:7411";
@@ -13,23 +13,31 @@ pub fn addresses(
     listen: Option<String>,
     advertise: Option<String>,
     listed: Option<String>,
-) -> (String, Option<String>) {
+    join: &[String],
+) -> Result<(String, Option<String>)> {
     let is_everywhere = |listen: &String| listen.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified());
     let advertise = advertise.or(listed.clone().filter(|_| listen.as_ref().is_none_or(is_everywhere)));
     let listen = listen.or(listed).unwrap_or_else(|| DEFAULT.into());
-    // The listener reports a name that cannot be looked up.
-    match listen.to_socket_addrs().ok().and_then(|found| wildcard_for(&listen, found)) {
-        Some(wildcard) => (wildcard.to_string(), advertise.or(Some(listen))),
-        None => (listen, advertise),
+    // Debian and Ubuntu give a machine's own name as 127.0.1.1. That does not say by which interface others reach it.
+    if !says_loopback(&listen)
+        && let Some(own) = loopback_of(&listen)
+    {
+        let any = if own.is_ipv4() { "0.0.0.0" } else { "[::]" };
+        let why = format!(
+            "{listen} is {} on this machine, where other machines cannot reach it: give --listen with this \
+             machine's own address, or --listen {any}:{} for every interface, and --advertise {listen}",
+            own.ip(),
+            own.port()
+        );
+        ensure!(join.iter().all(|it| loopback_of(it).is_some()), why);
+        eprintln!("hopstep: {why}");
     }
+    Ok((listen, advertise))
 }
 
-/// Debian and Ubuntu give a machine's own name as 127.0.1.1. That does not say by which interface others reach it.
-fn wildcard_for(address: &str, mut found: impl Iterator<Item = SocketAddr>) -> Option<SocketAddr> {
-    // Port 0 cannot be advertised by name.
-    let own = found.find(|it| it.ip().is_loopback() && it.port() != 0).filter(|_| !says_loopback(address))?;
-    let any: IpAddr = if own.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    Some((any, own.port()).into())
+/// The listener reports a name that cannot be looked up.
+fn loopback_of(address: &str) -> Option<SocketAddr> {
+    address.to_socket_addrs().ok()?.find(|it| it.ip().is_loopback())
 }
 
 fn says_loopback(address: &str) -> bool {
@@ -61,27 +69,5 @@ pub fn advise(error: anyhow::Error) -> anyhow::Error {
             )
         }
         _ => error,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_machines_name_that_gives_loopback_means_every_interface() {
-        for (address, found, wildcard) in [
-            ("n0:7411", "127.0.1.1:7411", Some("0.0.0.0:7411")),
-            ("n0.example:7411", "[::1]:7411", Some("[::]:7411")),
-            ("n0:7411", "10.0.0.1:7411", None),
-            ("n0:0", "127.0.1.1:0", None),
-            ("127.0.1.1:7411", "127.0.1.1:7411", None),
-            ("Localhost:7411", "127.0.0.1:7411", None),
-            ("n0.localhost:7411", "127.0.0.1:7411", None),
-            ("ip6-localhost:7411", "[::1]:7411", None),
-        ] {
-            let chosen = wildcard_for(address, [found.parse().unwrap()].into_iter());
-            assert_eq!(chosen.map(|it| it.to_string()).as_deref(), wildcard, "{address}");
-        }
     }
 }

@@ -131,9 +131,9 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
     let listed = cluster.map(Cluster::load).transpose()?.map_or_else(Vec::new, |cluster| cluster.nodes);
     let (own, others): (Vec<_>, Vec<_>) = listed.into_iter().partition(|node| node.name == name);
     let own = own.into_iter().next().map(|node| node.address);
-    let (listen, advertise) = listen::addresses(args.listen, args.advertise, own);
-    let join =
+    let join: Vec<_> =
         if args.join.is_empty() { others.into_iter().map(|node| node.address).collect() } else { args.join };
+    let (listen, advertise) = listen::addresses(args.listen, args.advertise, own, &join)?;
     Ok(Config {
         name,
         resources: args.equipment.resources(),
@@ -148,6 +148,7 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         accept_data_loss: args.accept_data_loss,
         join,
         credential: Credential::load(&credential)?,
+        keys: folder::keys_beside(&credential, cluster)?,
         data_dir: folder::make_private(&args.data_dir)?,
         config_dir: (!args.embedded).then_some(std::path::absolute(&credential)?.with_file_name("")),
         cluster_file: cluster.map(Path::to_owned),

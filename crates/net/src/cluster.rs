@@ -1,8 +1,10 @@
 //! `cluster.json`: where the nodes are, and which credential to show them.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
+use hopstep_protocol::OPERATOR;
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, read_small, replace_file};
@@ -159,8 +161,14 @@ impl Cluster {
     pub fn load_credential(&self) -> Result<Credential, Error> {
         let chosen = std::env::var_os("HOPSTEP_CREDENTIAL").filter(|path| !path.is_empty() && !self.embedded);
         let path = chosen.as_ref().map_or(self.credential.as_path(), Path::new);
+        // A node puts /dev/null over the keys that it hides.
+        if fs::metadata(path).is_ok_and(|it| it.file_type().is_char_device())
+            && let Some(user) = task_user(None)
+        {
+            return Err(Error::NotTheTasksUser { user, holder: OPERATOR.into(), path: path.into() });
+        }
         let credential = Credential::load(path)?;
-        match (task_user(&credential.authority()), &credential.identity().user) {
+        match (task_user(Some(&credential.authority())), &credential.identity().user) {
             (Some(user), holder) if user != *holder => {
                 Err(Error::NotTheTasksUser { user, holder: holder.clone(), path: path.into() })
             }

@@ -15,19 +15,22 @@ pub fn mark_as_task_of(user: &str) -> io::Result<()> {
     Ok(())
 }
 
-/// `None` unless a task of a cluster with this authority has.
-pub(crate) fn task_user(authority: &str) -> Option<String> {
-    if env::var(TASK_AUTHORITY_VARIABLE).is_ok_and(|it| it == authority)
+/// `None` unless a task has, of a cluster with this authority if one is given.
+pub(crate) fn task_user(authority: Option<&str>) -> Option<String> {
+    let is_meant = |found: &str| authority.is_none_or(|it| it == found);
+    if env::var(TASK_AUTHORITY_VARIABLE).is_ok_and(|it| is_meant(&it))
         && let Ok(user) = env::var(TASK_USER_VARIABLE)
     {
         return Some(user);
     }
-    let prefix = format!("/memfd:{MARK} {authority} ");
+    let prefix = format!("/memfd:{MARK} ");
     let ancestors = iter::successors(parent_of("self"), |pid| parent_of(pid));
     let mut files = ancestors.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
     files.find_map(|file| {
         let target = fs::read_link(file.path()).ok()?;
-        Some(target.to_str()?.strip_prefix(&prefix)?.strip_suffix(" (deleted)")?.to_owned())
+        let (found, user) =
+            target.to_str()?.strip_prefix(&prefix)?.strip_suffix(" (deleted)")?.split_once(' ')?;
+        is_meant(found).then(|| user.to_owned())
     })
 }
 

@@ -64,6 +64,8 @@ pub struct Config {
     /// The bytes that workers may use, if not most of the machine.
     pub memory: Option<u64>,
     pub credential: Credential,
+    /// The files that only the operator's tasks may read. They need not exist.
+    pub keys: Vec<PathBuf>,
     pub metrics: Option<SocketAddr>,
     pub retention: Duration,
     pub store_limit_bytes: u64,
@@ -166,9 +168,14 @@ impl Node {
         let Self { mut config, me, listener, incoming, metrics, on_member, revoked, _lock } = self;
         let (mut drain, mut stop) = (pin!(drain), pin!(stop));
         info!("{} is listening on {}, as pid {}", me.name, listener.local_addr(), me.pid);
-        let workers =
-            Workers::new(config.python.clone(), config.output.take(), &config.data_dir, &config.credential)
-                .context("cannot start the fork server")?;
+        let workers = Workers::new(
+            config.python.clone(),
+            config.output.take(),
+            &config.data_dir,
+            &config.credential,
+            config.keys.clone(),
+        )
+        .context("cannot start the fork server")?;
         let (control, mut events) = Control::start(control_config(&config, &me), incoming)?;
         // Before joining, or a probe would have a node ended while it waits for the others.
         let ((scraper, scrapes), is_ready) = (mpsc::channel(1), Arc::<AtomicBool>::default());

@@ -55,9 +55,12 @@ impl Workers {
         output: Option<File>,
         data_dir: &Path,
         credential: &Credential,
+        keys: Vec<PathBuf>,
     ) -> io::Result<Self> {
-        let (servers, doorbell) =
-            (ForkServers::new(python, output, data_dir, credential)?, watch(Arc::new(Doorbell::new()?))?);
+        let (servers, doorbell) = (
+            ForkServers::new(python, output, data_dir, credential, keys)?,
+            watch(Arc::new(Doorbell::new()?))?,
+        );
         let (layers, all, places, exits, pids, yielding) = Default::default();
         Ok(Self {
             layers,

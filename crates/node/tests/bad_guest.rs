@@ -41,6 +41,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         found: true,
         is_first_start: true,
         config_dir: None,
+        keys: Vec::new(),
         cluster_file: None,
         lists_all: true,
         accept_data_loss: None,

@@ -150,6 +150,8 @@ pub struct Identity {
 
 /// In a task's process and all that it starts: the task's user.
 pub const TASK_USER_VARIABLE: &str = "HOPSTEP_TASK_USER";
+/// The user of the credential that a cluster is made with.
+pub const OPERATOR: &str = "operator";
 /// Beside it: the authority of the task's cluster, outside which that name means nothing.
 pub const TASK_AUTHORITY_VARIABLE: &str = "HOPSTEP_TASK_AUTHORITY";
 

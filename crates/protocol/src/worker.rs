@@ -43,6 +43,8 @@ pub struct Profile {
     pub confined: Option<u64>,
     /// It runs one actor, which must find nothing that tasks have left, and must not lose that if it is killed.
     pub is_for_actor: bool,
+    /// Its user is not the operator, so the cluster's keys are hidden from it.
+    pub is_keyless: bool,
 }
 
 impl Profile {
@@ -56,6 +58,7 @@ impl Profile {
             is_low: false,
             confined: None,
             is_for_actor: false,
+            is_keyless: true,
         }
     }
 
@@ -70,6 +73,7 @@ impl Profile {
             is_low: call.options.tenant.is_low,
             confined: call.options.confined_run(),
             is_for_actor: call.options.actor().is_some(),
+            is_keyless: call.options.tenant.user != crate::OPERATOR,
         }
     }
 
@@ -81,6 +85,7 @@ impl Profile {
             && self.env == call.options.process().env
             && self.confined == call.options.confined_run()
             && self.is_for_actor == call.options.actor().is_some()
+            && self.is_keyless == (tenant.user != crate::OPERATOR)
     }
 }
 

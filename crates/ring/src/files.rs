@@ -25,6 +25,7 @@ use rustix::fs::{MemfdFlags, SealFlags, StatVfs, fcntl_add_seals, memfd_create, 
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
+use crate::lending;
 use crate::packs::Packs;
 use crate::spill::{Spilled, spill};
 
@@ -65,7 +66,8 @@ impl FileName {
 
     /// The pages are writable, and a write is seen by this mapping alone. It waits until the file is complete.
     pub fn map(&self) -> io::Result<MmapMut> {
-        let file = File::open(format!("/proc/{}/fd/{}", self.pid, self.descriptor))?;
+        let open = || File::open(format!("/proc/{}/fd/{}", self.pid, self.descriptor));
+        let file = lending::borrow(self.serial).unwrap_or_else(open)?;
         while !self.is_complete_in(&file)? {
             thread::sleep(WRITE_POLL);
         }
@@ -172,6 +174,7 @@ impl Drop for Stored {
         if let Some(name) = self.name {
             self.shared.files.fetch_sub(1, Relaxed);
             self.shared.mapped.lock().remove(&name.serial);
+            lending::withdraw(name.serial);
         }
     }
 }
@@ -388,7 +391,9 @@ impl Files {
         let serial = NEXT_SERIAL.fetch_add(1, Relaxed);
         let name = FileName { pid: std::process::id(), descriptor: file.as_raw_fd(), length, serial };
         file.write_all_at(&name.trailer(false), length)?;
-        Ok((file.into(), name))
+        let file = Arc::new(file);
+        lending::offer(serial, &file);
+        Ok((file, name))
     }
 
     /// What to send a worker in place of this value.

@@ -36,6 +36,8 @@ pub(crate) enum Request {
     Clear,
     /// Comes with the file for descriptors 1 and 2.
     Output,
+    /// Comes with the socket from `lend_values`.
+    Lender,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +138,11 @@ impl ForkServer {
     /// For its descriptors 1 and 2, and those of later workers.
     pub fn set_output(&mut self, output: OwnedFd) {
         self.request(Request::Output, vec![output]);
+    }
+
+    /// Later workers get values' files from there.
+    pub fn set_lender(&mut self, lender: OwnedFd) {
+        self.request(Request::Lender, vec![lender]);
     }
 
     pub fn start(&mut self, worker: WorkerId, descriptors: Descriptors) {

@@ -126,6 +126,10 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
                 rustix::stdio::dup2_stderr(output)?;
                 wants_standby = has_imports;
             }
+            (Request::Lender, mut passed) => {
+                let lender = passed.pop().ok_or_else(|| io::Error::other("too many open files"))?;
+                crate::lending::borrow_from(lender);
+            }
             (Request::Import(module), _) => {
                 standby.take().into_iter().for_each(|standby| end(standby.pid));
                 let cpu_time = || cpu_time_of(server.as_raw_pid()).unwrap_or_default();

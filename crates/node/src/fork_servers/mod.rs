@@ -4,6 +4,7 @@
 //! lost to an import that fails.
 
 mod choice;
+mod keys;
 mod next_life;
 mod preloads;
 mod teaching;
@@ -31,6 +32,7 @@ use tokio::io::unix::AsyncFd;
 use tracing::{debug, info, warn};
 
 use self::choice::Order;
+use self::keys::Keys;
 use self::next_life::Estate;
 use self::preloads::{Lessons, Preload};
 
@@ -73,6 +75,7 @@ struct Environment {
     variables: BTreeMap<String, String>,
     /// What the code sets itself, and its libraries may read as they are imported.
     given: Variables,
+    is_keyless: bool,
 }
 
 struct Server {
@@ -148,6 +151,7 @@ pub struct ForkServers {
     /// One for the cluster, as its tasks must agree on a string's hash. An outsider cannot guess it.
     hash_seed: String,
     authority: String,
+    keys: Keys,
     /// Where workers put their clients' files.
     files: PathBuf,
     /// The node's working folder, by the name that it had at the start.
@@ -171,6 +175,7 @@ impl ForkServers {
         output: Option<File>,
         data_dir: &Path,
         credential: &Credential,
+        keys: Vec<PathBuf>,
     ) -> io::Result<Self> {
         let [a, b, c, d, ..] = credential.cluster_digest;
         let hash_seed = u32::from_le_bytes([a, b, c, d]).to_string();
@@ -190,6 +195,7 @@ impl ForkServers {
             output,
             hash_seed,
             authority: credential.authority(),
+            keys: Keys::new(keys),
             files,
             folder: std::env::current_dir().unwrap_or_default(),
             tracers: same_tracers.map_or_else(|| Tracers::listen(report), Ok)?,
@@ -223,6 +229,14 @@ impl ForkServers {
         if self.all.len() >= KEPT_SERVERS {
             self.end_oldest_unused(|_| true);
         }
+        let process = match environment.is_keyless {
+            true => self.keys.spawn_without(self.command(&environment)?, self.command(&environment)?)?,
+            false => ForkServer::spawn(self.command(&environment)?)?,
+        };
+        self.add(environment, process)
+    }
+
+    fn command(&self, environment: &Environment) -> io::Result<Command> {
         let mut command = Command::new(&self.python);
         // Without -P, files in the node's working folder would shadow a client's modules.
         command.args(["-P", "-m", "hopstep._worker"]).stdout(io::stderr());
@@ -243,7 +257,7 @@ impl ForkServers {
             .env(hopstep_fence::ADDRESS_VARIABLE, self.tracers.address())
             .env(hopstep_protocol::TASK_AUTHORITY_VARIABLE, &self.authority)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
-        self.add(environment, ForkServer::spawn(command)?)
+        Ok(command)
     }
 
     fn add(&mut self, environment: Environment, process: ForkServer) -> io::Result<&mut Server> {
@@ -288,7 +302,8 @@ impl ForkServers {
         variables.extend(profile.env.clone());
         let given = self.lessons.variables(profile.code);
         needs.libraries.take_if(|_| given.is_none());
-        Environment { threads: profile.threads, variables, given: given.unwrap_or_default() }
+        let Profile { threads, is_keyless, .. } = *profile;
+        Environment { threads, variables, given: given.unwrap_or_default(), is_keyless }
     }
 
     /// The version's workers are to wait for a server that has made these.

@@ -104,6 +104,9 @@ impl ForkServers {
         environment: Environment,
         preload: Preload,
     ) -> io::Result<()> {
+        if environment.is_keyless {
+            self.keys.lend_to(&mut process)?;
+        }
         // The pipe that it had has lost its reader.
         if let Some(output) = &self.output {
             process.set_output(output.try_clone()?.into());
