@@ -1,11 +1,16 @@
 //! Actors under seeded faults and pauses, with the real runtime and agent, and any order of messages.
 //!
 //! The session only answers what the nodes wait for. It resumes nothing until the rules have been checked at rest.
+//!
+//! In the seeds from `FIRST_RICH` tasks and actors launch and call too, and values hold refs. Those have few faults, so
+//! that most refs must have their values.
 
 mod process;
+mod programs;
 mod rules;
+mod things;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest, Life, Name, Part, Sought};
@@ -13,8 +18,8 @@ use hopstep_protocol::debug::{
     Clearance, Command, Config, Debug, LaunchCommand, LaunchDebug, LaunchNotice, Notice, Remark, SessionRoute,
 };
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker};
-use hopstep_protocol::{Blob, Call, Member, Mint, ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
+use hopstep_protocol::{Blob, Call, Member, Mint, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -22,6 +27,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::process::Process;
 use self::rules::{Made, Rules};
+use self::things::Kind;
 use crate::Counts;
 use crate::host::{SimHost, identity};
 use crate::plan::{CODE, call};
@@ -32,6 +38,7 @@ const CLIENTS: [PeerId; 2] = [PeerId::guest(0xa1), PeerId::guest(0xa2)];
 const SESSION: PeerId = PeerId::guest(0xe1);
 /// It is never lost.
 const GATEWAY: PeerId = NODES[3];
+const FIRST_RICH: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy)]
 enum Move {
@@ -56,9 +63,11 @@ struct World {
     channels: BTreeMap<(PeerId, PeerId), VecDeque<Message>>,
     /// An evicted node runs on with no lease, and still reaches each peer until that has heard.
     unheard: Vec<(PeerId, PeerId)>,
+    /// Those that have written to a killed client. They lose that channel at the next rest.
+    unanswered: BTreeSet<(PeerId, PeerId)>,
     names: usize,
-    /// For each actor, call and task: the latest-made actor that it may need.
-    ranks: BTreeMap<TaskId, usize>,
+    most_faults: usize,
+    has_session: bool,
     rules: Rules,
     tracing: bool,
 }
@@ -85,7 +94,9 @@ impl World {
         };
         let (peers, clients) =
             (NODES.into_iter().chain(CLIENTS).map(runtime).collect(), CLIENTS.map(client).into());
-        let (now, processes, channels, unheard, names, ranks, rules) = Default::default();
+        let (now, processes, channels, unheard, unanswered, names) = Default::default();
+        let (mut rules, is_rich) = (Rules::default(), seed >= FIRST_RICH);
+        rules.things.are_rich = is_rich;
         Self {
             rng: SmallRng::seed_from_u64(seed),
             now,
@@ -94,15 +105,17 @@ impl World {
             processes,
             channels,
             unheard,
+            unanswered,
             names,
-            ranks,
+            most_faults: if is_rich { [0, 1, 1, 1, 3][seed as usize % 5] } else { usize::MAX },
+            has_session: !is_rich || seed.is_multiple_of(7),
             rules,
             tracing,
         }
     }
 
     fn turn(&mut self, me: PeerId, input: impl FnOnce(&mut Runtime<SimHost>)) {
-        let runtime = self.peers.get_mut(&me).expect("it is a node or a client");
+        let Some(runtime) = self.peers.get_mut(&me) else { return };
         runtime.host.now = self.now;
         runtime.set_time(self.now);
         input(runtime);
@@ -118,7 +131,17 @@ impl World {
         hopstep_agent::assert_invariants(runtime);
         for (worker, message) in std::mem::take(&mut runtime.host.told) {
             if runtime.host.workers.contains_key(&worker) {
-                self.processes.entry((me, worker)).or_default().inbox.push_back(message);
+                let process = self.processes.entry((me, worker)).or_insert_with(|| Process::new(me, worker));
+                process.inbox.push_back(message);
+            } else if let ToWorker::Reply { reply: Reply::Got(outcomes), .. } = &message
+                && let Some(client) = self.clients.get_mut(&me)
+            {
+                for id in outcomes.iter().flat_map(Outcome::refs) {
+                    match self.rules.things[&id.0].kind {
+                        Kind::Actor => client.handles.push(id.0),
+                        _ => client.refs.push(*id),
+                    }
+                }
             } else if let ToWorker::Reply { reply: Reply::Actors(reply), .. } = message
                 && let ActorReply::Handle(Some((actor, _))) = *reply
             {
@@ -178,6 +201,7 @@ impl World {
                 trace!(self, "{from} -> {to}: {message:?}");
                 match to {
                     SESSION => self.answer_as_session(from, message),
+                    _ if !self.peers.contains_key(&to) => _ = self.unanswered.insert((from, to)),
                     _ => self.turn(to, |runtime| runtime.on_message(from, message)),
                 }
             }
@@ -196,9 +220,12 @@ impl World {
         let worker = self.peers.get_mut(&node).and_then(|it| it.host.workers.get_mut(&id)).expect("it lives");
         let next = process.inbox.iter().position(|it| !(process.is_busy() && matches!(it, ToWorker::Run(_))));
         match next.filter(|_| reads).and_then(|index| process.inbox.remove(index)) {
-            Some(ToWorker::Run(offer)) if !worker.cells.remove(&offer.cell) => {}
+            Some(ToWorker::Run(offer)) if !worker.cells.remove(&offer.cell) => {
+                let given = offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|it| &it.refs));
+                process.output.extend(given.copied().map(FromWorker::Release));
+            }
             Some(ToWorker::Exit) => worker.is_dead = true,
-            Some(message) => process.take(message, &mut self.rules),
+            Some(message) => process.take(message, &mut self.rng, &mut self.rules),
             None => process.run_line(&mut self.rng, &mut self.rules),
         }
         let output = std::mem::take(&mut process.output);
@@ -207,9 +234,13 @@ impl World {
     }
 
     fn come_to_rest(&mut self) {
-        for round in 0..120 {
+        for round in 0..if self.rules.things.are_rich { 140 } else { 120 } {
             assert!((0..100_000).any(|_| !self.step()), "no messages go round for ever");
-            self.now += Duration::from_millis(25 + round);
+            for (peer, client) in std::mem::take(&mut self.unanswered) {
+                self.turn(peer, |runtime| runtime.on_peer_lost(client));
+            }
+            // The last rounds outlast the minute for which a lost peer is waited for.
+            self.now += Duration::from_millis(if round < 120 { 25 + round } else { 5_000 });
             NODES.into_iter().chain(CLIENTS).for_each(|peer| self.turn(peer, |_| {}));
         }
     }
@@ -228,29 +259,37 @@ impl World {
         let client = self.clients.get_mut(&me).expect("it is a client");
         let mut call: Call = call(client.mint.task(1));
         let read = client.refs.iter().choose(&mut self.rng).filter(|_| self.rng.random_bool(0.5));
+        let things = &mut self.rules.things;
         let rank = match part {
             Some(Part::Life(_)) => self.names,
-            Some(Part::Method(actor)) => self.ranks[&actor],
-            None => read.map_or(0, |id| self.ranks[&id.0]),
+            Some(Part::Method(actor)) => things[&actor].rank,
+            None if things.are_rich => self.names,
+            None => read.map_or(0, |id| things[&id.0].rank),
         };
         // Two actors that each wait for a call of the other would deadlock with no fault or pause.
-        let read = read.filter(|id| self.ranks[&id.0] <= rank);
-        self.ranks.insert(call.task, rank);
+        let read = read.filter(|id| things[&id.0].rank <= rank);
         if self.rng.random() { &mut call.deps } else { &mut call.args.refs }.extend(read);
         call.options.max_retries = if self.rng.random_bool(0.6) { 3 } else { 0 };
-        let is_marked = me == CLIENTS[0];
-        match part {
+        if things.are_rich && self.rng.random_bool(0.7) {
+            call.args.refs.extend(client.handles.iter().choose(&mut self.rng).map(|actor| actor.result(0)));
+        }
+        let (is_marked, depth) =
+            (me == CLIENTS[0] && self.has_session, if things.are_rich && rank > 0 { 3 } else { 0 });
+        match &part {
+            // As in Python, its maker has the handle only once it is found.
+            Some(Part::Life(life)) if life.is_detached && things.are_rich => {}
             Some(Part::Life(_)) => client.handles.push(call.task),
             _ => client.refs.push(call.task.result(0)),
         }
         if let Some(Part::Method(actor)) = part {
-            self.rules.calls.insert(call.task, Made { caller: me, actor, is_marked });
+            self.rules.calls.insert(call.task, Made { caller: (me, Ticket::CLIENT), actor, is_marked });
         }
         if matches!(&part, Some(Part::Life(life)) if life.is_detached) && call.refs().next().is_none() {
             self.rules.detached.insert(call.task, Default::default());
         }
         let max_calls = u32::from(matches!(part, Some(Part::Life(_))));
         call.options.change_process(|process| (process.actor, process.max_calls) = (part, max_calls));
+        self.rules.things.note_launch(&call, me, None, rank, depth);
         let marking = Some(SessionRoute { session: SESSION, via: GATEWAY });
         let debug = is_marked.then(|| LaunchDebug { marking, ..LaunchDebug::default() }.into());
         self.says(me, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug }));
@@ -258,10 +297,13 @@ impl World {
 
     fn act(&mut self) {
         let me = CLIENTS[usize::from(self.rng.random_bool(0.35))];
-        let handle = self.clients[&me].handles.iter().copied().choose(&mut self.rng);
+        let Some(client) = self.clients.get(&me) else { return };
+        let (handle, last) =
+            (client.handles.iter().copied().choose(&mut self.rng), client.refs.last().copied());
         match (self.rng.random_range(0..40), handle) {
             (0..18, Some(actor)) => self.launch(me, Some(Part::Method(actor))),
-            (18, Some(actor)) => {
+            (18, Some(actor)) if self.most_faults > 1 => {
+                self.rules.things.note_kill(actor);
                 let restarts = self.rng.random_bool(0.7);
                 self.rules.killed.extend((!restarts).then_some(actor));
                 self.says(me, FromWorker::Actors(ActorRequest::Kill { actor, restarts, killer: None }.into()))
@@ -286,13 +328,37 @@ impl World {
             (30..36, _) => self.launch(me, None),
             _ => self.strike(),
         }
+        if self.rules.things.are_rich {
+            last.into_iter().for_each(|id| self.ask_for(me, WorkerId::CLIENT, Ticket::CLIENT, id));
+        }
+    }
+
+    fn ask_for(&mut self, peer: PeerId, worker: WorkerId, by: Ticket, id: ObjectId) {
+        let (request, objects) = (1 << 63 | self.rng.random::<u64>(), vec![id]);
+        let waiting = Waiting { by, request, objects, timeout: None, aside: true, marking: false };
+        self.turn(peer, |runtime| runtime.on_worker(worker, FromWorker::Get(waiting)));
+    }
+
+    fn kill_client(&mut self, client: PeerId) {
+        trace!(self, "{client} is killed");
+        self.rules.things.note_fault(vec![client]);
+        self.rules.count("killed clients");
+        self.clients.remove(&client);
+        self.peers.remove(&client);
+        self.channels.retain(|&(from, to), _| from != client && to != client);
+        NODES.into_iter().for_each(|node| self.turn(node, |runtime| runtime.on_peer_lost(client)));
     }
 
     fn strike(&mut self) {
         let node = NODES[self.rng.random_range(0..NODES.len())];
         let other = NODES.into_iter().chain(CLIENTS).filter(|it| *it != node);
-        match self.rng.random_range(0..3) {
-            0 if node != GATEWAY && self.peers[&node].host.has_lease => {
+        let is_rich = self.rules.things.are_rich;
+        match self.rng.random_range(0..if is_rich { 6 } else { 3 }) {
+            _ if self.rules.things.faults() >= self.most_faults || is_rich && self.names < 2 => {}
+            5 if self.clients.len() > 1 => self.kill_client(CLIENTS[1]),
+            0 | 3 | 4 if node != GATEWAY && self.peers[&node].host.has_lease => {
+                trace!(self, "{node} is evicted");
+                self.rules.things.note_fault(vec![node]);
                 self.turn(node, |runtime| runtime.host.has_lease = false);
                 self.unheard.extend(other.map(|peer| (peer, node)));
                 self.rules.count("evictions");
@@ -300,6 +366,7 @@ impl World {
             1 => {
                 let other = other.choose(&mut self.rng).expect("there are others");
                 trace!(self, "the channel between {node} and {other} is lost");
+                self.rules.things.note_fault(vec![node, other]);
                 self.channels.retain(|&ends, _| ends != (node, other) && ends != (other, node));
                 self.turn(node, |runtime| runtime.on_peer_lost(other));
                 self.turn(other, |runtime| runtime.on_peer_lost(node));
@@ -307,6 +374,7 @@ impl World {
             _ => {
                 let worker = self.peers[&node].host.workers.keys().copied().choose(&mut self.rng);
                 trace!(self, "{node} loses its worker {worker:?}");
+                self.rules.things.note_fault(vec![node]);
                 let kill = |runtime: &mut Runtime<SimHost>, id| {
                     hopstep_runtime::Host::kill_worker(&mut runtime.host, id)
                 };
@@ -318,9 +386,36 @@ impl World {
     fn check_calls(&mut self, is_session_over: bool) {
         self.come_to_rest();
         let is_session_over = is_session_over || !self.processes.values().any(Process::is_paused);
-        for (task, caller) in Vec::from_iter(self.rules.calls.iter().map(|(task, made)| (*task, made.caller)))
-        {
+        let calls = self.rules.calls.iter().map(|(task, made)| (*task, made.caller.0));
+        for (task, caller) in Vec::from_iter(calls.filter(|(_, caller)| self.clients.contains_key(caller))) {
             self.rules.check_at_rest(task, &self.peers[&caller], is_session_over);
+        }
+    }
+
+    /// The refs that the clients and the live actors hold, each with a worker and a ticket to read it by.
+    fn held(&self) -> Vec<(PeerId, WorkerId, Ticket, ObjectId)> {
+        let of_clients =
+            self.clients.iter().map(|(me, it)| (*me, WorkerId::CLIENT, Ticket::CLIENT, &it.refs));
+        let of_actors = self.processes.iter().filter_map(|(&(node, id), it)| {
+            Some((node, id, it.instance().filter(|_| self.peers[&node].host.has_lease)?, &it.held))
+        });
+        let all = of_clients.chain(of_actors);
+        let all = all.flat_map(|(peer, worker, by, refs)| refs.iter().map(move |id| (peer, worker, by, *id)));
+        all.filter(|(.., id)| self.rules.things[&id.0].kind != Kind::Actor).collect()
+    }
+
+    /// A second round reads the refs that the first has found.
+    fn check_values(&mut self) {
+        for _ in 0..2 {
+            let held = BTreeSet::from_iter(self.held());
+            held.iter().for_each(|&(peer, worker, by, id)| self.ask_for(peer, worker, by, id));
+            self.come_to_rest();
+            for (peer, .., id) in self.held().into_iter().filter(|it| held.contains(it)).collect::<Vec<_>>() {
+                let objects = &self.peers[&peer].objects;
+                let outcome = objects.outcome(id).filter(|_| !objects.is_pending(id));
+                let has_value = self.rules.things.check(peer, id, outcome);
+                self.rules.count(if has_value { "refs with values" } else { "refs with errors" });
+            }
         }
     }
 
@@ -333,38 +428,60 @@ impl World {
         self.check_calls(false);
         NODES.into_iter().chain(CLIENTS).for_each(|peer| self.command(peer, Command::End));
         self.check_calls(true);
+        if self.rules.things.are_rich {
+            self.check_values();
+        }
         let nodes = NODES.iter().map(|node| &self.peers[node]).filter(|node| node.host.has_lease);
         self.rules.check_detached(&Vec::from_iter(nodes));
         self.rules.counts
     }
 }
 
-fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
+fn run_seeds(seeds: impl IntoIterator<Item = u64>, tried: &[&str]) {
     let (mut counts, mut broken) = (Counts::new(), Vec::new());
     for seed in seeds {
         match std::panic::catch_unwind(|| World::new(seed, false).run()) {
             Ok(more) => more.into_iter().for_each(|(what, n)| *counts.entry(what).or_default() += n),
-            Err(_) => broken.push(seed),
+            Err(_) => {
+                println!("that was seed {seed}, which `one_seed` shows");
+                broken.push(seed)
+            }
         }
-    }
-    for &seed in broken.iter().take(4) {
-        println!("seed {seed}:");
-        let _ = std::panic::catch_unwind(|| World::new(seed, true).run());
     }
     println!("{counts:?}");
     assert!(broken.is_empty(), "these seeds broke a rule: {broken:?}");
-    for what in ["answers", "restarts", "evictions", "held calls", "releases", "detached survivors"] {
+    for what in tried {
         assert!(counts.get(what) > Some(&50), "too few {what} for the rules to have been tried");
     }
 }
 
+const TRIED: [&str; 6] = ["answers", "restarts", "evictions", "held calls", "releases", "detached survivors"];
+const TRIED_IF_RICH: [&str; 4] = ["refs with values", "refs with errors", "evictions", "killed clients"];
+
 #[test]
 fn actors_keep_their_promises() {
-    run_seeds((0..1000).chain([3982, 8035, 12129, 13083, 16258]));
+    run_seeds((0..1000).chain([3982, 8035, 12129, 13083, 16258]), &TRIED);
+}
+
+#[test]
+fn refs_that_pass_through_actors_keep_their_values() {
+    run_seeds(FIRST_RICH..FIRST_RICH + 1000, &TRIED_IF_RICH);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn actors_keep_their_promises_on_more_seeds() {
-    run_seeds(1000..21_000);
+    run_seeds(1000..21_000, &TRIED);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn refs_keep_their_values_on_more_seeds() {
+    run_seeds(FIRST_RICH + 1000..FIRST_RICH + 21_000, &TRIED_IF_RICH);
+}
+
+#[test]
+#[ignore = "it prints every message of the seed that $SEED names"]
+fn one_seed() {
+    std::env::var("SEED").into_iter().flat_map(|it| it.parse()).for_each(|it| _ = World::new(it, true).run());
 }

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopstep_protocol::peer::Verdict;
-use hopstep_protocol::{Call, Outcome, PeerId, TaskId};
+use hopstep_protocol::{Call, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
+use super::things::Things;
 use crate::Counts;
 use crate::host::SimHost;
 
 pub struct Made {
-    pub caller: PeerId,
+    pub caller: (PeerId, Ticket),
     pub actor: TaskId,
     pub is_marked: bool,
 }
@@ -27,12 +28,13 @@ pub struct Rules {
     pub detached: BTreeMap<TaskId, Detached>,
     pub killed: BTreeSet<TaskId>,
     pub calls: BTreeMap<TaskId, Made>,
+    pub things: Things,
     pub counts: Counts,
     /// Each actor's latest instance to have begun.
     epochs: BTreeMap<TaskId, u32>,
     ran: BTreeSet<TaskId>,
     /// By actor, epoch and caller.
-    last_run: BTreeMap<(TaskId, u32, PeerId), TaskId>,
+    last_run: BTreeMap<(TaskId, u32, (PeerId, Ticket)), TaskId>,
 }
 
 impl Rules {
