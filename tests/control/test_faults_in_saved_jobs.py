@@ -117,9 +117,13 @@ def test_a_restored_jobs_task_waits_for_the_node_that_had_the_gpu(make_machines,
         assert hopstep.job(job).result(PATIENCE) == "priced"
 
 
-def joining_job(cluster, folder, node):
+def have_booked(folder, node):
+    return hopstep.remote(book).options(node=hopstep.current().node).remote(folder, node)
+
+
+def joining_job(cluster, folder, node, top=book):
     """It has returned in a warm worker on `node`, and its child on n2 holds it up."""
-    top = hopstep.remote(book).options(node=node)
+    top = hopstep.remote(top).options(node=node)
     (warm := folder / "warm").mkdir()
     note(warm / "go")
     for name in "n0", "n1", "n2":
@@ -130,14 +134,16 @@ def joining_job(cluster, folder, node):
     return job
 
 
-def test_a_lost_owner_does_not_charge_a_join_to_the_deadline(make_cluster, tmp_path):
+@pytest.mark.parametrize("top", [book, have_booked])
+def test_a_lost_owner_does_not_charge_a_join_to_the_deadline(make_cluster, tmp_path, top):
     cluster = make_cluster(node="n0")
-    job = joining_job(cluster, tmp_path, "n0")
+    job = joining_job(cluster, tmp_path, "n0", top)
     with pytest.raises(GetTimeoutError):
         job.result(DEADLINE + 1.5)
     cluster.kill("n0")
     note(tmp_path / "go")
-    assert job.result(PATIENCE) == "booked"
+    result = job.result(PATIENCE)
+    assert (result if top is book else hopstep.get(result)) == "booked"
     assert len(lines(tmp_path / "runs")) == 2
 
 

@@ -51,6 +51,27 @@ def test_a_saved_job_with_a_hard_pin_waits_for_its_node(make_cluster):
     assert job.result(PATIENCE) == "n2"
 
 
+def test_so_does_an_actor_that_a_saved_job_makes(make_cluster, tmp_path):
+    @hopstep.remote(scheduling_strategy=NodeAffinitySchedulingStrategy("n2", soft=False))
+    class Printer:
+        def where(self):
+            return hopstep.current().node
+
+    def ship():
+        printed = Printer.remote().where.remote()
+        hopstep.get(where.options(node="n2").remote())
+        (tmp_path / "lapsed").touch()
+        return hopstep.get(printed)
+
+    cluster = make_cluster(3, 1, node="n0")
+    cluster.kill("n2")
+    eventually(lambda: "n2" not in hopstep.nodes(), PATIENCE)
+    job = hopstep.submit(ship)
+    eventually((tmp_path / "lapsed").exists, PATIENCE)
+    cluster.restart()
+    assert job.result(PATIENCE) == "n2"
+
+
 def test_one_strategy_replaces_another(cluster):
     nowhere = where.options(scheduling_strategy=NodeAffinitySchedulingStrategy("n9", soft=False))
     assert result(nowhere.options(scheduling_strategy="SPREAD").remote()) in cluster.names

@@ -225,7 +225,7 @@ def test_a_releases_kept_job_is_listed_and_runs_as_it_did(archive, tmp_path, clu
             assert s.open(listed["tasks"][1]["task_id"], PATIENCE).differs is None
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "da515c39"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "da515c39", "0.7.0"])
 def test_unfinished_jobs_have_the_module_state_that_their_release_gave_them(release, tmp_path):
     record = unpack(Path(__file__).parent / f"state/{release}.tar.xz", tmp_path)
     if tuple(record["python"]) != sys.version_info[:2]:

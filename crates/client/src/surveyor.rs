@@ -271,7 +271,12 @@ pub trait Surveyor {
                 (Question::BarAbsent(whose.clone(), absent), Vec::from_iter(answered.clone()));
             self.survey(Survey { question, asks_nodes: false, clients, within: ANSWER_WITHIN })?;
         }
-        responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known))?);
+        let ended = responses.iter().flat_map(|it| match &it.answer {
+            Some(Answer::Jobs(jobs)) => &jobs[..],
+            _ => &[],
+        });
+        let saved = ended.copied().filter(|job| job.client().is_none()).collect();
+        responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known, saved))?);
         sweep.may_run_on |= !silent_executors(&responses).is_empty();
         for Response { peer, name, answer } in responses {
             match answer {

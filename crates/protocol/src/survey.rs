@@ -53,7 +53,8 @@ pub enum Question {
     /// As `CancelResult` and `CancelTasks`, for every job of theirs. With the clients of theirs that are known.
     /// The first also has the id that the order will be stored under.
     CancelResultsOf(Whose, Vec<PeerId>, u64),
-    CancelTasksOf(Whose, Vec<PeerId>),
+    /// With the saved jobs that the first has ended, whose tasks no bar on a client covers.
+    CancelTasksOf(Whose, Vec<PeerId>, Vec<JobId>),
     /// To the asker's gateway alone, which answers once the voters have stored it as a `CancelOrder`.
     StoreCancel {
         id: u64,

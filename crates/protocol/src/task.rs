@@ -179,6 +179,11 @@ impl Spec {
         self.call.options.tenant.joins && self.job.client().is_none()
     }
 
+    /// A saved job would store its failure for good. That is also so of an actor that such a job has made.
+    pub fn is_for_saved_job(&self) -> bool {
+        self.call.options.tenant.joins || self.job.client().is_none()
+    }
+
     pub fn lineage_of_child(&self) -> Lineage {
         let mut lineage = self.lineage.clone();
         if lineage.0.len() >= (Lineage::OUTERMOST + Lineage::NEAREST) as usize {

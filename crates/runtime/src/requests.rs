@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::agent::{DebugObject, DebugRequest, Records};
 use crate::objects::{MAX_CARGO_BYTES, Object, Waiter, is_lost, too_large};
+use crate::saved::delays;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, objects, owner, saved};
 
@@ -251,7 +252,7 @@ fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8
 }
 
 pub fn request_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
-    if agent::extends_timeout(rt, key) {
+    if agent::extends_timeout(rt, key) || delays::extends_timeout(rt, key) {
         return;
     }
     reply_timed_out(rt, key);
@@ -305,6 +306,9 @@ fn close_request(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(request) = rt.requests.open.remove(&key) else { return };
     rt.requests.waiting.remove(&(request.worker, request.id));
     unregister(rt, key, &request);
+    if rt.saved.delays.has_request(key) {
+        delays::forget_request(rt, key);
+    }
     if request.timed {
         rt.timers.cancel(Alarm::Request(key));
     }

@@ -671,7 +671,11 @@ def own_class(path: Path, home: str, name: str, parents: list[str], _own: Any, *
     ours = _find(path)
     if not fits(ours):
         ours = _find([home, *(f".{it}" for it in name.split("."))])
-    if not fits(ours) or [it.__qualname__ for it in (type(ours), *ours.__bases__)] != parents:
+    if not fits(ours):
+        return _missing(path)
+    found = [it.__qualname__ for it in (type(ours), *ours.__bases__)]
+    # In a job that 0.7.0 saved, an actor's class had no metaclass of its own.
+    if found != parents and (found[0], parents) != ("_Remote", ["type", *found[1:]]):
         return _missing(path)
     if bases := {repr(it): it for it in old}:
         try:

@@ -16,12 +16,14 @@ class _Map:
 class ActorPool:
     """Gives each value to an idle actor, by a function of both that returns a ref."""
 
+    # Not set by `__init__`, as a pool that 0.7.0 saved lacks it.
+    _last_map: _Map | None = None
+
     def __init__(self, actors: Iterable[Any]) -> None:
         self._idle = list(actors)
         # In the order of submission.
         self._running: dict[_core.ObjectRef[Any], Any] = {}
         self._waiting: deque[tuple[_Call, Any]] = deque()
-        self._last_map = _Map()
 
     def map(self, fn: _Call, values: Iterable[Any]) -> Iterator[Any]:
         """The results, in the order of the values. Those of earlier calls are dropped."""
@@ -34,7 +36,8 @@ class ActorPool:
     def _map(self, fn: _Call, values: Iterable[Any], take: Callable[[], Any]) -> Iterator[Any]:
         # They may come from an earlier map.
         values = list(values)
-        self._last_map.is_replaced, self._last_map.has_lost_results = True, bool(self._running)
+        if last := self._last_map:
+            last.is_replaced, last.has_lost_results = True, bool(self._running)
         self._last_map = _Map()
         while self._running:
             self._await(list(self._running), None, False)

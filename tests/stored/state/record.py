@@ -135,10 +135,32 @@ def of_process():
 READERS = [values, arrays, caches, databases, of_process, count]
 """
 
+ACTORS = """
+import hopstep
+from hopstep.util import ActorPool
+from hopstep.util.queue import Queue
+
+@hopstep.remote
+class Till:
+    def add(self, amount):
+        return 100 + amount
+
+def use_actors(pool, kind=Till):
+    pool.push(kind.remote())
+    (queue := Queue()).put(20)
+    return list(pool.map(lambda till, amount: till.add.remote(amount), [queue.get()]))
+
+actors = functools.partial(use_actors, ActorPool([]))
+actors.__name__ = "actors"
+READERS[:0] = [actors, lambda: hopstep.get(Till.remote().add.remote(20))]
+"""
+
 if __name__ == "__main__":
     spec = importlib.util.spec_from_file_location("plain", Path(__file__).parents[1] / "record.py")
     spec.loader.exec_module(plain := importlib.util.module_from_spec(spec))
     plain.CLIENT, plain.TARIFFS = CLIENT, TARIFFS
+    if hasattr(hopstep, "get_actor"):
+        plain.TARIFFS += ACTORS
     if hopstep.__version__ == "0.4.0":
         # It could not send a view.
         plain.TARIFFS = TARIFFS.replace("types.MappingProxyType(RATES)", "RATES")

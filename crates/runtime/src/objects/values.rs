@@ -10,6 +10,7 @@ use super::receipts::Receipts;
 use super::{copies, loans, receipts, titles, transfer, unread};
 use crate::agent::{DebugObject, Recipient, Records};
 use crate::ref_map::Holds;
+use crate::saved::delays;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, owner, requests, saved, workers};
 
@@ -224,6 +225,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
         let Some(object) = rt.objects.table.remove_if_unheld(id) else { continue };
         copies::drop_own_copy(rt, id);
+        end_delay(rt, id);
         titles::stop_wanting(rt, id);
         agent::freed(rt, &object);
         crate::actors::note_freed(rt, id);
@@ -291,12 +293,18 @@ pub fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bo
     if watched {
         agent::new_waiter(rt, id, waiter);
     }
+    if rt.saved.delays.has(id) {
+        delays::add_waiter(rt, id, waiter);
+    }
     true
 }
 
 pub fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
     if let Some(object) = rt.objects.table.pending_mut(id) {
         object.waiters.retain(|other| *other != waiter);
+    }
+    if rt.saved.delays.has(id) {
+        delays::remove_waiter(rt, id, waiter);
     }
 }
 
@@ -327,12 +335,20 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
         agent::resolved(rt, id, &waiters);
     }
     rt.objects.table.note_resolved(id);
+    end_delay(rt, id);
     titles::stop_wanting(rt, id);
     inner.into_iter().for_each(|inner| retain(rt, inner));
     if is_error {
         unread::expect_reader_of_ref(rt, id);
     }
     if has_receipts { receipts::wake_later_owners(rt, id, waiters) } else { wake(rt, id, waiters) }
+}
+
+#[inline]
+fn end_delay(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if rt.saved.delays.has(id) {
+        delays::set_delayed(rt, id, false);
+    }
 }
 
 pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {

@@ -126,7 +126,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     let (options, client) = (&owned.spec.call.options, owned.spec.call.options.tenant.client);
     let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
     let cpus = f64::from(options.milli_cpus) / 1000.0;
-    let is_saved = owned.spec.job.client().is_none();
+    let is_saved = owned.spec.is_for_saved_job();
     if awaits_larger_node(rt, owned) {
         return Choice::Later;
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
 
 use super::{Owned, backups, deadlines, retries};
 use crate::agent::{DebugTask, Records};
@@ -124,19 +124,23 @@ pub fn take_joining(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, is_
     }
 }
 
-/// The clocks above the task stand still meanwhile, and so do those above its later owners.
-pub(super) fn set_joining(rt: &mut Runtime<impl Host>, task: TaskId, is_joining: bool) {
+/// The clocks above the task stand still meanwhile, and so do those above its later owners and of its results' waiters.
+pub fn set_joining(rt: &mut Runtime<impl Host>, task: TaskId, is_joining: bool) {
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.is_joining != is_joining) else { return };
     owned.is_joining = is_joining;
-    let launcher = owned.launcher;
+    let (launcher, spec) = (owned.launcher, owned.spec.clone());
     if is_joining {
         deadlines::stop_deadline(rt, task);
-        saved::forget_start(rt, JobId(task));
+        saved::forget_start(rt, spec.job);
     } else {
         deadlines::resume_deadline(rt, task);
     }
     launcher.into_iter().for_each(|launcher| executor::count_joiner(rt, launcher, is_joining));
     for later_owner in retries::later_owners(rt, task) {
         rt.send(later_owner, Message::Joining(task, is_joining));
+    }
+    // Whoever waits for the job waits for its joins too.
+    if spec.depth > 0 {
+        spec.call.results().for_each(|id| saved::delays::set_delayed(rt, id, is_joining));
     }
 }

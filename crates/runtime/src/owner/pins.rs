@@ -25,7 +25,7 @@ pub(super) struct Lapses {
 
 /// `None` if the task may go elsewhere.
 pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &str) -> Option<Choice> {
-    let (options, is_saved) = (&owned.spec.call.options, owned.spec.job.client().is_none());
+    let (options, is_saved) = (&owned.spec.call.options, owned.spec.is_for_saved_job());
     let is_hard = options.process().affinity == Some(Affinity::Hard);
     let Some(peer) = rt.peers.named(name).flatten() else {
         return match rt.peers.named(name) {

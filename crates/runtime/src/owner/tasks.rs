@@ -414,9 +414,9 @@ fn set_missing(rt: &mut Runtime<impl Host>, task: TaskId, missing: u32) {
     if missing == 0 {
         rt.owner.unblocked.push_back(task);
     }
-    // That was an earlier attempt.
+    // That was an earlier attempt, unless an argument is delayed.
     if owned.is_joining {
-        joins::set_joining(rt, task, false);
+        joins::set_joining(rt, task, missing > 0 && rt.saved.delays.has_task(task));
     } else if owned.deadline.is_some() {
         deadlines::resume_deadline(rt, task);
     }

@@ -65,6 +65,7 @@ pub struct Saved<A: Records> {
     code_received: FxHashMap<PeerId, Blob>,
     /// Why the control group answers nothing just now, and the guests that have been told.
     wait: Option<(String, FxHashSet<PeerId>)>,
+    pub(crate) delays: super::delays::Delays,
 }
 
 #[derive(Clone, Copy)]

@@ -1,5 +1,6 @@
 //! Saved jobs, which the control group stores, and the values that go to the store with them.
 
+pub mod delays;
 mod echoes;
 mod gathering;
 mod heirs;

@@ -166,10 +166,14 @@ pub(super) fn cancel_tasks(
         if let Answer::Ended(_) = answer {
             tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels the tasks of job {job}", asker.user);
         }
-        rt.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
-        rt.timers.set(Alarm::CancelledJob(job), rt.now + lasts);
+        bar_job(rt, asker, job, lasts);
     }
     answer
+}
+
+fn bar_job(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId, lasts: Duration) {
+    rt.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
+    rt.timers.set(Alarm::CancelledJob(job), rt.now + lasts);
 }
 
 pub(super) fn clients_of(rt: &Runtime<impl Host>, whose: &Whose) -> Answer {
@@ -218,7 +222,9 @@ pub(super) fn cancel_tasks_of(
     asker: &Identity,
     whose: Whose,
     clients: Vec<PeerId>,
+    saved: Vec<JobId>,
 ) -> Answer {
+    saved.into_iter().for_each(|job| bar_job(rt, asker, job, REFUSES_LAUNCHES_FOR));
     // Before the tasks go, which name their clients. It binds only those whom the asker may cancel.
     bar(rt, asker, whose.clone(), clients);
     let answer = abort_where(rt, asker, |spec| is_theirs(&whose, spec));

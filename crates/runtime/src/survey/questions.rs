@@ -215,7 +215,9 @@ fn answer_question(
                 count => Answer::Count(count as u64),
             }
         }
-        Question::CancelTasksOf(whose, clients) => cancel::cancel_tasks_of(rt, asker, whose, clients),
+        Question::CancelTasksOf(whose, clients, saved) => {
+            cancel::cancel_tasks_of(rt, asker, whose, clients, saved)
+        }
         Question::MayRead(job) => match rt.saved.user_of(job).filter(|user| !permits(asker, user)) {
             Some(user) => Answer::Forbidden(user.into()),
             None => Answer::Unknown,
