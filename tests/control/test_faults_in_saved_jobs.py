@@ -118,7 +118,9 @@ def test_a_restored_jobs_task_waits_for_the_node_that_had_the_gpu(make_machines,
 
 
 def have_booked(folder, node):
-    return hopstep.remote(book).options(node=hopstep.current().node).remote(folder, node)
+    # So that this task has ended before the other joins.
+    later = hopstep.remote(lambda: time.sleep(0.5) or node).remote()
+    return hopstep.remote(book).options(node=hopstep.current().node).remote(folder, later)
 
 
 def joining_job(cluster, folder, node, top=book):
