@@ -237,6 +237,7 @@ pub(crate) fn adopt(rt: &mut Runtime<impl Host>, owner: PeerId, adoption: Adopti
             tell_agent(rt, owner, AgentMessage::HeadStart { task, by });
             let used = keys::inputs_of_attempt(rt, ticket).map(|inputs| inputs.used).unwrap_or_default();
             tell_reads(rt, owner, &adoption, &used);
+            deeds::bequeath(rt, owner, task, &deeds::deeds_of(rt, ticket));
             change_hands(rt, ticket, owner, (task, attempt));
             renaming::give_refs(rt, ticket, renames);
             // An attach that came to the launch as it waited at its owner went no further.
@@ -274,6 +275,7 @@ fn adopt_verdict(
         }
         if !objects::leads_to_lost_ref(rt, refs_in(&verdict)) {
             tell_reads(rt, owner, adoption, &inputs.used);
+            deeds::bequeath(rt, owner, adoption.task, &inputs.deeds);
             end_watch(rt, *ticket, LaunchNotice::Adopted);
             return (verdict, Some(took));
         }

@@ -125,6 +125,8 @@ fn find_actor<'py>(
         Some((namespace, name)) => Sought::Named(Name { user: String::new(), namespace, name }),
         None => detached.map_or(Sought::Own, |it| Sought::Detached(it.id.0)),
     };
+    #[cfg(feature = "debugger")]
+    crate::debug::gate::before_using_actor();
     match ask(py, &caller, |request| ActorRequest::Find { by: caller.ticket(), request, sought })? {
         ActorReply::Handle(None) => Ok(None),
         ActorReply::Handle(Some((actor, bytes))) => {
@@ -152,6 +154,8 @@ fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()
         (_, Some(attempt)) => attempt.tenant.is_engineer.then(|| attempt.tenant.user.to_string()),
         (_, None) => std::env::var(TASK_USER_VARIABLE).ok(),
     };
+    #[cfg(feature = "debugger")]
+    crate::debug::gate::before_using_actor();
     handle.link.send(FromWorker::Actors(Box::new(ActorRequest::Kill { actor, restarts, killer })));
     let Some(caller) = caller.filter(|caller| caller.live_ticket(py).is_ok()) else { return Ok(()) };
     match ask(py, &caller, |request| ActorRequest::AwaitKill { actor, request })? {

@@ -129,7 +129,8 @@ impl Doorbell {
             woken_by => urgency as u32 >= woken_by,
         };
         if is_needed && !matches!(node.swap(CALLED, SeqCst), AWAKE | CALLED) {
-            let _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
+            // SAFETY: it takes no pointer. The debugger takes a write that bypasses the C library for a task's.
+            unsafe { libc::eventfd_write(self.event.as_raw_fd(), 1) };
         }
         is_needed
     }

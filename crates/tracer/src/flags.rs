@@ -24,6 +24,8 @@ pub enum Flag {
     Script = 1 << 5,
     /// An adoption has given some refs new ids.
     Renamed = 1 << 6,
+    /// The node is told what some attempt does outside this process.
+    Deeds = 1 << 7,
 }
 
 impl Flag {

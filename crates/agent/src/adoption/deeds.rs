@@ -1,13 +1,12 @@
 //! Keeping each attempt's `Deeds`. A deed goes up the tree as a result would, and ahead of it.
 //!
-//! Any attempt may be caught later, so unmarked work tells of actors too. Only a worker that has been asked to
-//! tells of files.
+//! An attempt that nobody has watched from its start may have done anything.
 
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Deed, Deeds, LaunchNotice, Notice};
-use hopstep_protocol::{Call, ObjectId, TaskId, Ticket};
-use hopstep_runtime::{DebugAttempt, Runtime};
+use hopstep_protocol::{Call, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_runtime::Runtime;
 
 use crate::runtime::Host;
 use crate::send::{relay, tell_agent};
@@ -30,6 +29,9 @@ pub(crate) fn note_deed(rt: &mut Runtime<impl Host>, by: Ticket, deed: Deed) {
     if matches!(deed, Deed::LentRef) {
         report_if_lending(rt, by);
     }
+    if deed.may_reset() && is_in_retry(rt, by) {
+        relay(rt, by, Notice::Launch(Box::new(LaunchNotice::MayHaveReset(by, deed))));
+    }
     if rt.agent.adoptions.watched.contains_key(&by) {
         adoption::on_key_changed(rt);
     }
@@ -41,10 +43,17 @@ pub(crate) fn take_deed(rt: &mut Runtime<impl Host>, task: TaskId, deed: Deed) {
     }
 }
 
+/// The adopter may be orphaned in its turn.
+pub(crate) fn bequeath(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, deeds: &Deeds) {
+    if *deeds != Deeds::default() {
+        tell_agent(rt, owner, AgentMessage::Did(task, Deed::Inherited));
+    }
+}
+
 /// For a call that no retry of `by` replaces: of an actor or its method, or a saved job.
 pub(crate) fn note_outside_call(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call) {
-    if call.options.actor().is_some() {
-        note_deed(rt, by, Deed::UsedActor);
+    if is_watched(rt, by) {
+        note_deed(rt, by, Deed::Unknown);
     }
     let may_be_unfinished = |id: ObjectId| {
         Some(id.0) != call.options.callee() && rt.objects.outcome(id).is_none_or(|it| !it.refs().is_empty())
@@ -69,7 +78,15 @@ pub(crate) fn is_in_retry(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
 
 /// As `Fingerprint::resets`.
 pub(crate) fn resets_by(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Arc<Deeds>> {
-    own(rt, ticket).filter(|it| it.may_reset() && is_in_retry(rt, ticket)).cloned()
+    match is_in_retry(rt, ticket) {
+        true if is_watched(rt, ticket) => own(rt, ticket).filter(|it| it.may_reset()).cloned(),
+        true => Some(Arc::new(deeds_of(rt, ticket))),
+        false => None,
+    }
+}
+
+fn is_watched(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    rt.executor.get(&ticket).and_then(|it| it.debug.past.as_ref()).is_some_and(|it| it.are_files_watched)
 }
 
 pub(crate) fn note_files_watched(rt: &mut Runtime<impl Host>, ticket: Ticket) {
@@ -85,9 +102,9 @@ pub(crate) fn note_marked(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 
 /// As `CallKey::deeds`.
 pub(crate) fn deeds_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Deeds {
-    let debug = &rt.executor[&ticket].debug;
     let mut deeds = own(rt, ticket).map(|it| Deeds::clone(it)).unwrap_or_default();
-    deeds.written.may_be_any |= !debug.past.as_ref().is_some_and(|it| it.are_files_watched)
-        || debug.launches > 0 && debug.lane().is_none();
+    if !is_watched(rt, ticket) {
+        deeds.add(Deed::Unknown);
+    }
     deeds
 }

@@ -9,7 +9,7 @@ use hopstep_protocol::debug::{CallKey, Deeds, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects::{Waiter, is_lost};
-use hopstep_runtime::view::{executor, objects};
+use hopstep_runtime::view::{actors, executor, objects};
 
 use crate::adoption::deeds::deeds_of;
 use crate::adoption::lent;
@@ -45,7 +45,7 @@ pub struct Inputs {
     pub used: Vec<ObjectId>,
     /// The attempt has missed its deadline, so what it launches fails, where a new launch's would not.
     is_late: bool,
-    deeds: Deeds,
+    pub deeds: Deeds,
 }
 
 /// A ref counts by its index among `refs`.
@@ -245,6 +245,8 @@ fn inputs(
     lent: &BTreeSet<ObjectId>,
 ) -> Option<Inputs> {
     let look = |id| given.and(rt.objects.get(&id)).and_then(|it| it.debug.look);
+    // Two actors have two states, so one's handle never stands for the other's.
+    let is_actors = |id: ObjectId| actors::route(rt, id.0).is_some() || actors::is_handle(rt, id);
     let function = rt.blobs.get(spec.call.function.group)?.bytes.clone();
     let original = spec.call.args.refs.iter().chain(deps.iter().flat_map(|dep| &dep.refs));
     let refs: Vec<_> = original.map(|id| given.map_or(*id, |it| it.present_name(*id))).collect();
@@ -260,7 +262,9 @@ fn inputs(
         }
         seen.insert(id, used);
         match rt.objects.outcome(id).filter(|it| !is_lost(it) && !rt.objects.is_pending(id)) {
-            _ if is_a_clients(id) || look(id) == Some(Look::Id) => _ = values.insert(id, None),
+            _ if is_a_clients(id) || look(id) == Some(Look::Id) || is_actors(id) => {
+                _ = values.insert(id, None)
+            }
             Some(outcome) => {
                 let inherited = used.filter(|it| *it == Use::PassedOn);
                 unvisited.extend(outcome.refs().iter().map(|inner| (*inner, inherited)));

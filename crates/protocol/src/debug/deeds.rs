@@ -1,6 +1,7 @@
-//! What an attempt and its descendants have done to state outside their results.
+//! What an attempt and its descendants may have done to state outside their results.
 //!
 //! Equal keys prove equal inputs, but not that an orphan's work so far still counts: the retry may have begun afresh.
+//! So whatever is not known to be harmless counts as a change of anything (journal/3700).
 
 use std::collections::BTreeSet;
 
@@ -8,15 +9,28 @@ use serde::{Deserialize, Serialize};
 
 const MAX_FILES: usize = 256;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deed {
-    /// It has made or called one.
-    UsedActor,
+    /// It has dealt with another process, as through a socket, an actor or a saved job, or nobody saw what it did.
+    Unknown,
     /// It has given an unfinished ref to an actor or a saved job, which no retry replaces.
     LentRef,
-    Wrote(FileName),
-    /// It has emptied, overwritten, moved or removed a file that had contents.
-    Emptied(FileName),
+    /// It has made, moved or removed a file, or written it other than at its end.
+    Changed(FileName),
+    /// It has moved a folder, or changed a link.
+    ChangedAny,
+    /// It has read a file, or appended to it.
+    Used(FileName),
+    /// A handler of `logging` has appended to this one.
+    Logged(FileName),
+    /// It has adopted a task that had done any of these. That was before its own start, and so reset nothing.
+    Inherited,
+}
+
+impl Deed {
+    pub fn may_reset(self) -> bool {
+        matches!(self, Self::Unknown | Self::Changed(_) | Self::ChangedAny)
+    }
 }
 
 /// A hash of a path's last part, which is the same however the folder is spelt.
@@ -30,10 +44,9 @@ impl FileName {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Files {
+struct Files {
     names: BTreeSet<FileName>,
-    /// There are too many, or nobody was watching.
-    pub may_be_any: bool,
+    may_be_any: bool,
 }
 
 impl Files {
@@ -57,30 +70,38 @@ impl Files {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deeds {
-    uses_actors: bool,
+    is_unknown: bool,
+    has_inherited: bool,
     pub lends_refs: bool,
-    pub written: Files,
-    emptied: Files,
+    changed: Files,
+    used: Files,
+    logged: Files,
 }
 
 impl Deeds {
     /// Says whether it is news.
     pub fn add(&mut self, deed: Deed) -> bool {
         match deed {
-            Deed::UsedActor => !std::mem::replace(&mut self.uses_actors, true),
+            Deed::Unknown => !std::mem::replace(&mut self.is_unknown, true),
+            Deed::Inherited => !std::mem::replace(&mut self.has_inherited, true),
             Deed::LentRef => !std::mem::replace(&mut self.lends_refs, true),
-            Deed::Wrote(name) => self.written.insert(name),
-            Deed::Emptied(name) => self.emptied.insert(name),
+            Deed::Changed(name) => self.changed.insert(name),
+            Deed::ChangedAny => !std::mem::replace(&mut self.changed.may_be_any, true),
+            Deed::Used(name) => self.used.insert(name),
+            Deed::Logged(name) => self.logged.insert(name),
         }
     }
 
     /// Whether a retry that has done these may have started some state afresh.
     pub fn may_reset(&self) -> bool {
-        self.uses_actors || !self.emptied.is_empty()
+        self.is_unknown || !self.changed.is_empty()
     }
 
     /// Whether that may be state which an `orphan` has changed or read.
     pub fn may_undo(&self, orphan: &Self) -> bool {
-        self.uses_actors && orphan.uses_actors || self.emptied.may_overlap(&orphan.written)
+        let files = [&orphan.changed, &orphan.used];
+        self.may_reset() && (orphan.is_unknown || orphan.has_inherited)
+            || self.is_unknown && files.iter().any(|it| !it.is_empty())
+            || files.iter().chain([&&orphan.logged]).any(|it| self.changed.may_overlap(it))
     }
 }

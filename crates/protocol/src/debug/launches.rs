@@ -286,6 +286,8 @@ pub enum LaunchNotice {
     Launched(Ticket, Vec<u64>),
     /// The last of these attempts, which is below the others, has done a `Deed::LentRef`.
     LentRef(Vec<AttemptAt>),
+    /// From a retry. What it launched earlier may have waited for this, and yet lacks it in `Fingerprint::resets`.
+    MayHaveReset(Ticket, super::Deed),
     /// The task has ended before its attempt began.
     Withdrawn(TaskId),
     /// Only the latest version can be adopted.

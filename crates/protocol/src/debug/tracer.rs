@@ -33,19 +33,16 @@ impl OfferDebug {
         matches!(self, Self::Marked { stop: None, .. }) && may_claim_when_loaded(call)
     }
 
-    /// Whether the worker tells of the files that the attempt changes: it may stop midway, or may adopt one that has.
+    /// Whether the worker tells of the attempt's deeds: it may stop midway, or may adopt one that has.
     pub fn watches_files(&self, spec: &crate::Spec, attempt: u32) -> bool {
-        let stops_later = |it: &Catch| it.moment != super::Moment::Start && it.keeps.is_none();
         spec.call.options.actor().is_none()
-            && match self {
-                Self::Marked { .. } => true,
-                Self::Test(catches) => {
-                    catches.iter().any(|(_, catch)| stops_later(catch))
-                        || attempt > 1
-                        || spec.call.options.origin.as_ref().is_some_and(|it| it.retries().next().is_some())
-                }
-            }
+            && (matches!(self, Self::Marked { .. }) || is_in_retry(spec, attempt))
     }
+}
+
+/// Whether the attempt is a retry, or is below one.
+pub fn is_in_retry(spec: &crate::Spec, attempt: u32) -> bool {
+    attempt > 1 || spec.call.options.origin.as_ref().is_some_and(|it| it.retries().next().is_some())
 }
 
 /// Comes with a launch by a traced task, or by a client's thread inside `marking()`.

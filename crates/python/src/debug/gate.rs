@@ -6,7 +6,7 @@ mod claims;
 
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{OfferDebug, SessionRoute, StepId};
+use hopstep_protocol::debug::{Deed, OfferDebug, SessionRoute, StepId};
 use hopstep_protocol::tapes::Taping;
 use hopstep_protocol::worker::{FromWorker, Offer, Waiting};
 use hopstep_protocol::{ObjectId, Ticket};
@@ -14,7 +14,7 @@ use hopstep_tracer::{self as tracer, Flag, MarkingSession, ThreadHandle, Unseen,
 use pyo3::prelude::*;
 
 use super::tape::Tape;
-use super::{MARKING, clock, confined};
+use super::{MARKING, clock, confined, deeds};
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded};
@@ -37,13 +37,29 @@ pub fn before_launch(py: Python<'_>) -> PyResult<Unseen> {
     if Flag::Clock.is_set() {
         out_of_line(|| if clock::is_armed() { clock::polls::before_launch(py) } else { Ok(()) })?;
     }
+    if Flag::Deeds.is_set() {
+        out_of_line(deeds::before_launch);
+    }
     Ok(tracer::unseen())
+}
+
+/// Before an actor is looked up or killed. The node sees for itself what is launched.
+pub fn before_using_actor() {
+    if Flag::Deeds.is_set() {
+        deeds::tell_all(Deed::Unknown);
+    }
 }
 
 /// Before a `Get` or `Wait` is made, unless its timeout is zero.
 #[inline]
 pub fn before_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
-    if Flag::Tracing.is_set() { out_of_line(|| tracer::before_wait(py, objects)) } else { Ok(()) }
+    if !Flag::Tracing.is_set() {
+        return Ok(());
+    }
+    out_of_line(|| {
+        deeds::before_wait();
+        tracer::before_wait(py, objects)
+    })
 }
 
 /// As `Waiting::marking`.

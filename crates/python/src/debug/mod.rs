@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
+use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer, is_in_retry};
 use hopstep_protocol::worker::{FromWorker, Offer, Reply, Waiting};
 use hopstep_protocol::{ObjectId, Origin, PeerId, Ticket};
 pub use hopstep_tracer::MarkingSession;
@@ -113,6 +113,9 @@ impl Host {
 
 impl tracer::Host for Host {
     fn send(&self, message: FromTracer) {
+        if let FromTracer::Paused(paused) = &message {
+            deeds::settle(paused.stop.ticket);
+        }
         self.0.send_now(FromWorker::Debug(Box::new(tape::replay::redirect(message))));
     }
 
@@ -178,7 +181,6 @@ pub struct Threads {
     /// While the task's function runs, and otherwise 0.
     own: AtomicUsize,
     has_begun: AtomicBool,
-    watches_files: AtomicBool,
     rare: OnceLock<Box<Mutex<Rare>>>,
 }
 
@@ -307,10 +309,6 @@ pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResul
 }
 
 fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
-    let watches_files = offer.debug.as_ref().is_some_and(|it| it.watches_files(&offer.spec, offer.attempt));
-    if watches_files && !confined::is_confined() {
-        deeds::watch_files(function.py());
-    }
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => {
@@ -337,10 +335,17 @@ fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyRes
             );
         }
     }
+    let is_watched = offer.debug.as_ref().is_some_and(|it| it.watches_files(&offer.spec, offer.attempt));
+    if is_watched && !confined::is_confined() {
+        deeds::watch(function.py(), offer.ticket, is_in_retry(&offer.spec, offer.attempt));
+    }
     Ok(())
 }
 
 fn leave(py: Python<'_>, attempt: &Attempt, error: Option<&PyErr>) -> PyResult<()> {
+    if tracer::Flag::Deeds.is_set() {
+        deeds::end_watch(attempt.ticket);
+    }
     tracer::unwatch(py);
     if let Some(worker) = error.and_then(|_| Worker::get()) {
         // A catch is in force once its node has it.

@@ -2,7 +2,9 @@
 //! `debug` records through `debug_mut`.
 
 pub mod actors {
-    pub use crate::actors::{Route, calls_in_mailbox, instance_of, lender, node_of, queues, route};
+    pub use crate::actors::{
+        Route, calls_in_mailbox, instance_of, is_handle, lender, node_of, queues, route,
+    };
 }
 
 pub mod balance {

@@ -7,18 +7,22 @@ use hopstep_protocol::debug::{AttemptAt, CallKey, Deeds, Fate, LaunchCommand, Wh
 use crate::engine::Engine;
 use crate::{Error, Result, Stop};
 
-/// What the attempts in `new` that have taken the place of those in `old` have done.
-pub(super) fn resets<'a>(old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = &'a Deeds> {
-    let is_new = |who: &&&Who| old.iter().all(|it| it.at != who.at);
-    new.iter().filter(is_new).filter_map(|who| who.fingerprint.resets.as_deref())
-}
-
-/// Whether the retry may have wiped out what the orphan has done so far.
-pub(super) fn is_undone(old: &[&Who], key: &CallKey, new: &[&Who]) -> bool {
-    resets(old, new).any(|it| it.may_undo(&key.deeds))
-}
-
 impl Engine {
+    /// What the attempts in `new` that have taken the place of those in `old` have done.
+    pub(super) fn resets<'a>(&'a self, old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = &'a Deeds> {
+        let is_new = |who: &&&Who| old.iter().all(|it| it.at != who.at);
+        new.iter().filter(is_new).flat_map(|who| self.resets_by(who))
+    }
+
+    pub(super) fn resets_by<'a>(&'a self, who: &'a Who) -> impl Iterator<Item = &'a Deeds> {
+        who.fingerprint.resets.as_deref().into_iter().chain(self.retries.resets.get(&who.at))
+    }
+
+    /// Whether the retry may have wiped out what the orphan has done so far.
+    pub(super) fn is_undone(&self, old: &[&Who], key: &CallKey, new: &[&Who]) -> bool {
+        self.resets(old, new).any(|it| it.may_undo(&key.deeds))
+    }
+
     /// Whether an adoption would fail a ref that others may hold. Only an attempt that raised leaves its refs working.
     pub(super) fn may_be_held_by_others(&self, old: &[&Who], new: &[&Who]) -> bool {
         let has_lent = |who: &&Who| {
@@ -44,7 +48,7 @@ impl Engine {
     pub(crate) fn check_may_step(&self, stop: &Stop) -> Result<()> {
         match self.retries.orphans.all.get(&stop.at()).is_some_and(|it| it.is_undone) {
             true => Err(Error::TaskFinished(format!(
-                "{stop} cannot move, as its caller's retry has begun again with an actor or a file that it has used. \
+                "{stop} cannot move, as its caller's retry may have reset something that it has used. \
                  Resume it, and the retry runs it from its start"
             ))),
             false => Ok(()),

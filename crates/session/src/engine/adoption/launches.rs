@@ -16,7 +16,6 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
-use crate::engine::adoption::deeds;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
 use crate::engine::peer_waits::Heard;
 use crate::limits::{REPORT_TWIN_AFTER, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
@@ -124,6 +123,9 @@ impl Engine {
             LaunchNotice::KnownAs(ticket, chain) => self.retries.fates.note_adoption(at(ticket), chain),
             LaunchNotice::Launched(ticket, digests) => self.retries.siblings.note(at(ticket), digests),
             LaunchNotice::LentRef(chain) => chain.into_iter().for_each(|at| self.retries.lenders.insert(at)),
+            LaunchNotice::MayHaveReset(ticket, deed) => {
+                self.retries.resets.entry(at(ticket)).or_default().add(deed);
+            }
             LaunchNotice::Withdrawn(task) => self.forget_launches(|owner, its| (owner, its) == (from, task)),
             LaunchNotice::OrphanKey { ticket, version, key, is_running } => {
                 self.on_orphan_key(at(ticket), version, key, is_running)
@@ -166,6 +168,9 @@ impl Engine {
         if has_changed {
             self.publish_guarded();
             self.publish_ancestors();
+        }
+        if has_changed && self.retries.orphans.all.is_empty() && self.stops_in_hand().next().is_none() {
+            self.retries.resets.clear();
         }
         let Launches { waiting, replaying, in_hand, .. } = &self.retries.launches;
         let is_idle = waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty();
@@ -255,13 +260,13 @@ impl Engine {
     }
 
     fn end_undone_orphans(&mut self, launch: &Launch) {
-        if launch.question.chain.iter().all(|who| who.fingerprint.resets.is_none()) {
+        if launch.question.chain.iter().all(|who| self.resets_by(who).next().is_none()) {
             return;
         }
         let chain = self.retries.fates.chain(&launch.question.chain);
         let is_news = |it: &&Candidate| {
             let key = it.orphan.key.as_ref().filter(|_| !it.orphan.is_undone);
-            key.is_some_and(|(_, key)| deeds::is_undone(&it.chain, key, &chain))
+            key.is_some_and(|(_, key)| self.is_undone(&it.chain, key, &chain))
         };
         for at in Vec::from_iter(self.candidates(launch, &chain).iter().filter(is_news).map(|it| it.at)) {
             let is_undone = self.end_unless_adopted(at);
@@ -314,7 +319,7 @@ impl Engine {
             let is_taken = old.iter().any(|who| is_promised(who.at)) || self.has_promise_below(*at);
             let values_due = launch.asked_at + TWIN_PATIENCE;
             let would_show = orphan.is_undone
-                || deeds::is_undone(old, old_key, &chain)
+                || self.is_undone(old, old_key, &chain)
                 || self.may_be_held_by_others(old, &chain);
             match if would_show { Comparison::Different } else { old_key.compare(key) } {
                 Comparison::Equal(_)
@@ -415,7 +420,7 @@ impl Engine {
                     self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} {why}"));
                     let (fates, orphan) = (&self.retries.fates, &self.retries.orphans.all[&at]);
                     let (old, new) = (orphan.chain(at, fates), fates.chain(&launch.question.chain));
-                    if deeds::resets(&old, &new).next().is_some() {
+                    if self.resets(&old, &new).next().is_some() {
                         self.end_unless_adopted(at);
                     }
                 }
@@ -437,8 +442,8 @@ impl Engine {
     fn why_relaunched(&self, launch: &Launch, at: AttemptAt) -> &'static str {
         let (fates, orphan) = (&self.retries.fates, &self.retries.orphans.all[&at]);
         let (old, new) = (orphan.chain(at, fates), fates.chain(&launch.question.chain));
-        if orphan.key.as_ref().is_some_and(|(_, key)| deeds::is_undone(&old, key, &new)) {
-            "after using an actor, or emptying a file, that the paused task may have changed"
+        if orphan.key.as_ref().is_some_and(|(_, key)| self.is_undone(&old, key, &new)) {
+            "after it may have reset a file, an actor or a service that the paused task has used"
         } else if self.may_be_held_by_others(&old, &new) {
             "while an actor or a saved job may hold the paused task's ref"
         } else {

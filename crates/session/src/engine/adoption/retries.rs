@@ -1,10 +1,10 @@
 //! Failures of marked work. The session hears of each before the retry, as only it knows every pause below.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Fate, Who};
+use hopstep_protocol::debug::{AttemptAt, Command, Deeds, Fate, Who};
 use hopstep_protocol::timing::LATELY_PAUSED;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
@@ -42,6 +42,8 @@ pub(crate) struct Retries {
     pub dropped: Strays,
     /// The attempts at or below which an unfinished ref has been given to an actor or a saved job.
     pub lenders: Recent<AttemptAt, MAX_LENDERS>,
+    /// What retries have told of, until there is no stop and no orphan.
+    pub resets: BTreeMap<AttemptAt, Deeds>,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
     /// As the subscribers were last told.
