@@ -12,9 +12,11 @@ import types
 from collections.abc import Callable
 from importlib.machinery import PathFinder, SourceFileLoader
 from importlib.util import decode_source
+from typing import Any
 
 from hopstep import _core
 from hopstep._debugged import _hardcoded
+from hopstep._workers import _patches
 
 
 def _search_first(folder: str) -> None:
@@ -75,10 +77,17 @@ def _module() -> Callable[[], object]:
 
 def _trace_new_threads() -> None:
     """In Python, as at exit a daemon thread is unwound, and a Rust frame below it would abort."""
-    bootstrap = vars(threading.Thread)["_bootstrap_inner"]
+    bootstrap, start = vars(threading.Thread)["_bootstrap_inner"], threading.Thread.start
+
+    @functools.wraps(start)
+    def start_for_step(self: threading.Thread) -> None:
+        if (step := _core.searching_step()) is not None:
+            vars(self)["_hopstep_step"] = step
+        start(self)
 
     def traced(thread: threading.Thread) -> None:
         is_started = _core.start_script_thread()
+        _core.serve_step(vars(thread).pop("_hopstep_step", None))
         try:
             bootstrap(thread)
         finally:
@@ -86,6 +95,28 @@ def _trace_new_threads() -> None:
                 _core.end_script_thread()
 
     threading.Thread._bootstrap_inner = traced  # type: ignore[attr-defined]
+    threading.Thread.start = start_for_step  # type: ignore[method-assign]
+    _patches.after_import("concurrent.futures.thread", _pass_steps_to_jobs)
+
+
+def _pass_steps_to_jobs(module: Any) -> None:
+    """An `into` finds what its line has a pool launch, as it does in a worker."""
+    item, make, run = module._WorkItem, module._WorkItem.__init__, module._WorkItem.run
+
+    def make_for_step(self: Any, *args: Any) -> None:
+        make(self, *args)
+        self._hopstep_step = _core.searching_step()
+
+    def run_for_step(self: Any, *args: Any) -> None:
+        _core.serve_step(self._hopstep_step)
+        try:
+            run(self, *args)
+        finally:
+            _core.serve_step(None)
+            # An error's traceback holds this frame.
+            del self
+
+    item.__init__, item.run = make_for_step, run_for_step
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 """A script under `hopstep debug` stops on any of its threads, and where an exception ends it."""
 
+import pytest
 from front_support import assert_in_order, debug
 
 SERVICE = """
@@ -132,3 +133,42 @@ threading.Thread(target=beat, daemon=True).start()
 def test_a_script_ends_cleanly_beside_its_daemon_thread(shared_cluster, write_script):
     output = debug(shared_cluster, "continue\n", write_script(HEARTBEAT))
     assert_in_order(output, r"exited with code 0")
+
+
+HANDED_OFF = """
+import asyncio, threading, hopstep
+
+@hopstep.remote
+def book(km):
+    return km * 120
+
+def on_a_thread(km):
+    refs = []
+    thread = threading.Thread(target=lambda: refs.append(book.remote(km)))
+    thread.start()
+    thread.join()
+    return refs[0]
+
+async def post(km):
+    job = %s
+    return job
+
+async def main():
+    await asyncio.to_thread(int)
+    return await post(10)
+
+job = asyncio.run(main())
+print("booked", job.result() if hasattr(job, "result") else hopstep.get(job))
+"""
+
+
+@pytest.mark.parametrize(
+    "call", ["await asyncio.to_thread(hopstep.submit, book, km)", "on_a_thread(km)"]
+)
+def test_into_finds_what_its_line_has_another_thread_launch(shared_cluster, write_script, call):
+    commands = "break post\ncontinue\ninto\ncontinue\n"
+    assert_in_order(
+        debug(shared_cluster, commands, write_script(HANDED_OFF % call)),
+        r"Stepped into book",
+        r"booked 1200",
+    )

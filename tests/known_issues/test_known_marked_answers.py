@@ -11,7 +11,7 @@ from open_bugs import crash_first_attempt, expect, known, new_session, outcome, 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
 from support import PATIENCE, eventually, location_of, run_script, stop_in
-from traces import lines, note, until
+from traces import note
 
 pytestmark = pytest.mark.debugger
 
@@ -108,24 +108,3 @@ def test_a_logpoint_on_an_await_that_times_out_counts_once(cluster):
         stop.resume()
         result(ref)
         expect([it.detail for it in s.events() if it.kind == "log"], ["waits"])
-
-
-@known("an actor's one thread is watched for its newest call")
-def test_a_catch_by_result_sees_each_overlapping_call_of_a_shared_actor(cluster, tmp_path):
-    @hopstep.remote
-    class Booth:
-        async def price(self, axles):
-            note(tmp_path / "began")
-            while not (tmp_path / str(axles)).exists():
-                await asyncio.sleep(0.02)
-            return axles
-
-    booth = Booth.remote()
-    with new_session() as s:
-        s.catch("price", "__return__ == 1", returns=True, pause=False)
-        refs = [booth.price.remote(axles) for axles in (1, 2)]
-        eventually(lambda: len(lines(tmp_path / "began")) == 2, PATIENCE, "both calls")
-        for axles, ref in enumerate(refs, 1):
-            note(tmp_path / str(axles))
-            assert result(ref) == axles
-        expect(until(s.snapshots, 3), True)

@@ -110,7 +110,9 @@ mod _core {
 
     #[cfg(feature = "debugger")]
     #[pymodule_export]
-    use crate::debug::script::{end_script_thread, run_enlisted, start_script_thread};
+    use crate::debug::script::{
+        end_script_thread, run_enlisted, searching_step, serve_step, start_script_thread,
+    };
     #[pymodule_export]
     use crate::{
         breakpoint,

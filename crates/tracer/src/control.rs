@@ -23,7 +23,8 @@ use crate::pace::Meter;
 use crate::search::Held;
 use crate::state::{self, State, fail};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, alarm, backend, call_ids, failures, motion, source, standstill, watches};
+use crate::strands::Strand;
+use crate::{ThreadHandle, alarm, backend, call_ids, failures, methods, motion, source, standstill, watches};
 
 /// How long a thread has to reach a line by itself, before it is shown as paused where it is.
 const HALT_PATIENCE: Duration = Duration::from_millis(20);
@@ -57,7 +58,7 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
         ToTracer::Still { ticket, is_still: true } => standstill::begin(py, ticket),
         ToTracer::Still { ticket, is_still: false } => standstill::end(ticket),
-        ToTracer::PauseCall { call, step, reason } => crate::methods::halt(call, step, reason),
+        ToTracer::PauseCall { call, step, reason } => methods::halt(call, step, reason),
         ToTracer::Clock { .. }
         | ToTracer::Held { .. }
         | ToTracer::MayEndLate
@@ -125,13 +126,21 @@ pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason)
         let Some(thread) = state.attempts.get(&ticket).map(|attempt| attempt.main) else {
             return fail(ticket, step, StepError::TaskFinished, "the task has already finished");
         };
-        state.abandon_step(thread, Some(step), StepError::Invalid, "the task was paused first");
-        state.set_mode(thread, Mode::Halt { step, reason });
-        halt_soon_in_place(thread, step);
+        state.halt(Strand { thread, call: None }, step, reason);
     });
 }
 
-pub(crate) fn halt_soon_in_place(thread: ThreadHandle, step: StepId) {
+impl State {
+    pub fn halt(&mut self, strand: Strand, step: StepId, reason: Reason) {
+        self.within(strand, |state| {
+            state.abandon_step(strand.thread, Some(step), StepError::Invalid, "the task was paused first");
+            state.set_mode(strand.thread, Mode::Halt { step, reason });
+        });
+        halt_soon_in_place(strand.thread, step);
+    }
+}
+
+fn halt_soon_in_place(thread: ThreadHandle, step: StepId) {
     alarm::after(HALT_PATIENCE, move || {
         while alarm::attached(|py| halt_in_place(py, thread, step)) {
             std::thread::sleep(HALT_PATIENCE);
@@ -139,24 +148,35 @@ pub(crate) fn halt_soon_in_place(thread: ThreadHandle, step: StepId) {
     });
 }
 
-/// Pauses a thread that is asleep or blocked. True if it is not yet in the user's code.
+/// Pauses a thread that is asleep or blocked, or a call that awaits. True if it is to be tried again.
 pub(crate) fn halt_in_place(py: Python<'_>, thread: ThreadHandle, wanted: StepId) -> PyResult<bool> {
-    let reason = |state: &mut State| {
-        state.halt_of(thread).filter(|(step, _)| *step == wanted).map(|(_, reason)| reason)
+    let order = |state: &mut State| {
+        let strand = state.strand_with(thread, wanted)?;
+        Some((strand, state.within(strand, |state| state.halt_of(thread))?.1))
     };
-    if state::with(reason).is_none() {
-        return Ok(false);
-    }
-    let scene = match Scene::of_running(py, thread)? {
-        None => Scene::new(py, stack_of_task(py, thread)?, Stage::InLine)?,
-        running => running,
-    };
-    let Some(scene) = scene else { return Ok(true) };
-    state::with(|state| match reason(state) {
-        Some(reason) => state.pause(thread, scene, reason, Some(wanted), Held::default()),
-        None => state.discard(scene),
+    let Some((strand, _)) = state::with(order) else { return Ok(false) };
+    let Some(scene) = scene_of(py, strand)? else { return Ok(true) };
+    let is_behind_another = state::with(|state| {
+        let is_behind_another = state.stop_mut(thread).is_some_and(|it| it.paused.call != strand.call);
+        match order(state) {
+            Some((_, reason)) => state.pause(thread, scene, reason, Some(wanted), Held::default()),
+            None => state.discard(scene),
+        }
+        is_behind_another
     });
-    stop::catch_up(py).map(|()| false)
+    stop::catch_up(py).map(|()| is_behind_another)
+}
+
+/// `None` if it is not in the user's code.
+fn scene_of(py: Python<'_>, strand: Strand) -> PyResult<Option<Scene>> {
+    let scene = match methods::stack_if_awaiting(py, strand)? {
+        Some(stack) => Scene::new(py, stack, Stage::InLine)?,
+        None => match Scene::of_running(py, strand.thread)? {
+            None => Scene::new(py, stack_of_task(py, strand.thread)?, Stage::InLine)?,
+            running => running,
+        },
+    };
+    Ok(scene.map(|scene| if strand.call.is_some() { scene.of_strand(strand) } else { scene }))
 }
 
 /// For `ToWorker::Interrupt`: each paused thread of the attempt wakes and raises `exception`,
@@ -172,7 +192,7 @@ pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
             let _ = callbacks.send(Box::new(|_| Err(error)));
         }
         state::with(|state| {
-            state.abandon_step(thread, None, StepError::TaskFinished, "the task was cancelled or timed out");
+            state.abandon_steps(thread, None, StepError::TaskFinished, "the task was cancelled or timed out");
             state.resume(thread, Mode::Run, None);
         });
     }

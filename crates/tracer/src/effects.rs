@@ -143,7 +143,7 @@ impl State {
             return EffectStop::Later;
         };
         // A `follow` could only wait behind this pause.
-        step = step.or_else(|| self.attempts.get_mut(&ticket)?.following.pop());
+        step = step.or_else(|| self.attempts.get_mut(&ticket)?.following.pop().map(|it| it.0));
         if let Some(loading) = &mut *LOADING.lock() {
             (step, loading.has_stopped) = (step.or(loading.step), true);
         }

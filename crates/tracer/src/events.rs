@@ -66,7 +66,7 @@ impl State {
             // An untraced thread binds too, so that it can switch the event off.
             return may_have_site && (self.is_stray() || self.unbound(code).is_some());
         };
-        let is_stepped = matches!(event, Event::Line(_) | Event::Return) && thread.mode.watches(code);
+        let is_stepped = matches!(event, Event::Line(_) | Event::Return) && thread.is_stepped_in(code);
         let matters = may_have_site || is_stepped || thread.must_park();
         let ticket = thread.ticket;
         let main_id = || self.attempts.get(&ticket)?.main_id;
@@ -162,16 +162,13 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
         in_library: code.origin()? == Origin::Library,
     };
     let (entering, search_ends) = state::with(|state| {
+        state.take_actors_arrival(me);
         let entering =
             state.threads.get_mut(&me).and_then(|thread| thread.entering.take()) == Some(here.code);
         (entering, state.search_mut(me).is_some_and(|search| search.ends_at(&here)))
     });
     let has_paused = search_ends && search::settle(py, Reached::NextLine)?;
-    let call = crate::methods::current(py);
-    let landing = |state: &State| {
-        let mode = &state.threads.get(&me)?.mode;
-        mode.lands_at(&here).filter(|_| !state.calls.is_for_another(mode, call))
-    };
+    let landing = |state: &State| state.threads.get(&me)?.mode.lands_at(&here);
     // Nobody has asked for a script's stop on entry, and an editor passes it. So a breakpoint there stops after it.
     let may_stop = !has_paused
         && state::with(|state| landing(state).map_or(!state.is_muted(me), |reason| reason == Reason::Entry));
@@ -204,6 +201,7 @@ fn on_jump(py: Python<'_>, frame: &Live<'_>) -> PyResult<()> {
 }
 
 fn pause_for(py: Python<'_>, hit: Option<Hit>) -> PyResult<()> {
+    let hit = hit.filter(|_| !state::with(|state| state.gives_way(ThreadHandle::current(py))));
     hit.map_or(Ok(()), |hit| pause_on(py, hit.line, Reason::Breakpoint(hit.ids)))
 }
 
@@ -231,6 +229,11 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, value: Option<&Bound<'_, PyAny>>)
     let is_awaited_by_loop = awaiters::is_outermost(frame)?;
     let callers = if is_awaited_by_loop { awaiters::stack(py)? } else { stack_from(frame.caller())? };
     let mode = match callers.first() {
+        None if is_awaited_by_loop && state::with(|state| state.is_between_calls(me)) => {
+            let why = "the coroutine has ended, and belongs to no call of its actor";
+            state::with(|state| state.abandon_step(me, None, StepError::TaskFinished, why));
+            Mode::Run
+        }
         // Nothing awaits it yet, or it is the loop's main coroutine.
         None if is_awaited_by_loop => {
             report_result(py, step, value);

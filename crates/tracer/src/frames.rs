@@ -140,6 +140,12 @@ impl<'py> Code<'py> {
         })
     }
 
+    /// `collections.namedtuple` writes this code, which an event loop calls too.
+    fn makes_named_tuple(&self) -> PyResult<bool> {
+        let is_class = |first: &Bound<'_, PyAny>| first.eq("_cls").unwrap_or(false);
+        Ok(self.name()? == "<lambda>" && self.parameters()?.positional.first().is_some_and(is_class))
+    }
+
     pub fn origin(&self) -> PyResult<Origin> {
         let file = self.file()?;
         let (library, hopstep) = roots(self.0.py())?;
@@ -147,7 +153,7 @@ impl<'py> Code<'py> {
             if module.starts_with("kestrel/") { Origin::User } else { Origin::Machinery }
         } else if is_loader(&file) || file.ends_with("/bin/hopstep") || file == "<frozen runpy>" {
             Origin::Machinery
-        } else if file.starts_with("<frozen ") {
+        } else if file.starts_with("<frozen ") || file == "<string>" && self.makes_named_tuple()? {
             Origin::Library
         } else {
             match file.strip_prefix(library) {

@@ -17,7 +17,7 @@ use crate::names::FullNames;
 use crate::search;
 use crate::state::{self, State};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, backend, breakpoints, control, pace};
+use crate::{ThreadHandle, backend, breakpoints, control, methods, pace, strands};
 
 /// What expressions call the exception at a failure, and the value after a `finish`, as in pdb.
 pub(crate) const EXCEPTION: &str = "__exception__";
@@ -113,7 +113,7 @@ fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
         }
         let why = if ticket == Ticket::CLIENT { "the script has ended" } else { "the task has finished" };
         for thread in state.threads_of(ticket) {
-            state.abandon_step(thread, step, StepError::TaskFinished, why);
+            state.abandon_steps(thread, step, StepError::TaskFinished, why);
             if ticket != Ticket::CLIENT && thread != me && state.stop_mut(thread).is_some() {
                 state::cannot_stop(ticket, Remark::THREAD_RUNS_ON);
             }
@@ -146,7 +146,8 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     let wanted = state::with(|state| {
         let (thread, stops) = (state.threads.get(&me)?, state.session_of(me)?.points.on_raise);
         let session = state.attempts.get(&thread.ticket)?.session?;
-        (stops && !state.is_muted(me)).then_some((session, thread.mode.step()))
+        let step = thread.mode.step();
+        (stops && !state.is_muted(me) && !state.gives_way(me)).then_some((session, step))
     });
     let Some((session, step)) = wanted else { return Ok(()) };
     // Another task's error may have had its stop there.
@@ -174,9 +175,14 @@ pub(crate) fn pause_in_failure(
 
 /// On a thread that gives work to another: the `into` that is running its line, for `thread_started`.
 pub fn searching_step(py: Python<'_>) -> Option<StepId> {
-    let step =
-        |state: &mut State| state.threads.get(&state.searcher_for(ThreadHandle::current(py))?)?.mode.step();
-    (is_active() && search::is_on_the_line(py).unwrap_or(false)).then(|| state::with(step)).flatten()
+    is_active().then(|| strands::focus(py))?;
+    let step = |state: &mut State| Some(state.search_for(ThreadHandle::current(py))?.step);
+    search::is_on_the_line(py).unwrap_or(false).then(|| state::with(step)).flatten()
+}
+
+/// On a traced thread that takes such work, and with `None` once it has done it.
+pub fn serve(py: Python<'_>, step: Option<StepId>) {
+    state::with(|state| _ = state.threads.entry(ThreadHandle::current(py)).and_modify(|it| it.serves = step));
 }
 
 /// On a thread that an attempt has started, before any of its user code.
@@ -205,7 +211,7 @@ pub fn thread_ended(py: Python<'_>) {
     if is_active() {
         let me = ThreadHandle::current(py);
         state::with(|state| {
-            state.abandon_step(
+            state.abandon_steps(
                 me,
                 None,
                 StepError::TaskFinished,
@@ -285,8 +291,8 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
         Ok(state::with(|state| {
             let Some(searcher) = state.searcher_for(me) else { return false };
             state
-                .search_mut(searcher)
-                .is_some_and(|search| search.launching(searcher, task, function, names, args, from))
+                .search_for(me)
+                .is_some_and(|it| it.launching(searcher.thread, task, function, names, args, from))
         }))
     })?;
     Ok(Some(Box::new(LaunchDebug {
@@ -294,14 +300,14 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
         edits,
         frames,
         held,
-        call: crate::methods::current(py),
+        call: methods::current(py),
         wants_snapshot,
     })))
 }
 
 fn after_launch(py: Python<'_>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
-    if state::with(|state| Some(state.search_mut(state.searcher_for(me)?)?.launched())) == Some(true) {
+    if state::with(|state| Some(state.search_for(me)?.launched())) == Some(true) {
         search::end_round(py)?;
     }
     Ok(())
@@ -319,7 +325,8 @@ fn about_to_wait(py: Python<'_>, objects: &[ObjectId]) -> PyResult<()> {
     search::end_round(py)?;
     let stepping = state::with(|state| {
         let thread = state.threads.get(&me)?;
-        let step = thread.mode.step().or(state.attempts.get(&thread.ticket)?.following.last().copied())?;
+        let following = state.attempts.get(&thread.ticket)?.following.iter().rfind(|it| it.1 == thread.call);
+        let step = thread.mode.step().or(following.map(|it| it.0))?;
         Some((thread.ticket, step))
     });
     let Some(((ticket, step), first)) = stepping.zip(objects.first()) else { return Ok(()) };
@@ -359,6 +366,7 @@ fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()
     };
     match Scene::of_thread(py, me)? {
         Some(scene) => stop::pause_here(py, scene, reason, Some(step)),
+        None if methods::is_serving() => methods::halt_reader(py, ticket, step, reason),
         // No frame here is the user's, as when an executor's thread calls `get`. The task's own thread stands in.
         // It is paused at once, as the value that it waits for is about to wake it.
         None => {
@@ -379,8 +387,9 @@ pub fn breakpoint(py: Python<'_>) -> PyResult<()> {
     contained(py, || {
         let me = ThreadHandle::current(py);
         stop::park(py)?;
-        let step =
-            state::with(|state| Some(state.threads.get(&me)?.mode.step()).filter(|_| !state.is_muted(me)));
+        let step = state::with(|state| {
+            Some(state.threads.get(&me)?.mode.step()).filter(|_| !state.is_muted(me) && !state.gives_way(me))
+        });
         let Some(step) = step else { return Ok(()) };
         Scene::of_thread(py, me)?.map_or(Ok(()), |scene| stop::pause_here(py, scene, Reason::Hardcoded, step))
     })

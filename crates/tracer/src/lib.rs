@@ -43,6 +43,7 @@ mod source;
 mod standstill;
 mod state;
 mod stop;
+mod strands;
 mod strays;
 mod versions;
 mod watches;
@@ -55,7 +56,7 @@ pub use flags::{Flag, MarkingSession, is_engaged, out_of_line};
 pub use guard::{Unseen, in_sandbox, is_active, is_unseen, unseen};
 pub use hooks::{
     Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,
-    leave, script_returned, searching_step, thread_ended, thread_started,
+    leave, script_returned, searching_step, serve, thread_ended, thread_started,
 };
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};

@@ -106,6 +106,14 @@ impl Mode {
         }
     }
 
+    pub fn anchor(&self) -> Option<&Anchor> {
+        match self {
+            Self::Stepping { anchor, .. } => Some(anchor),
+            Self::Searching(search) => Some(&search.anchor),
+            _ => None,
+        }
+    }
+
     /// Whether it needs events at all.
     pub fn is_watching(&self) -> bool {
         !matches!(self, Self::Run | Self::Leaving(_))

@@ -37,7 +37,6 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         let stage = if frame > 0 && stop.stage == Stage::Returning { Stage::InLine } else { stop.stage };
         let is_hardcoded = frame == 0 && stop.paused.reason == Reason::Hardcoded;
         let call = stop.paused.call;
-        state.calls.note_step(call, step);
         Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded, call })
     });
     let Some(departure) = departure else {
@@ -214,11 +213,13 @@ impl State {
         if !success {
             return;
         }
+        let call = self.stop_mut(thread).and_then(|stop| stop.paused.call);
+        let call = self.calls.if_open(call);
         if follows
             && let Some(attempt) =
                 self.threads.get(&thread).and_then(|own| self.attempts.get_mut(&own.ticket))
         {
-            attempt.following.push(step);
+            attempt.following.push((step, call));
         }
         self.resume(thread, Mode::Run, None);
     }
@@ -227,11 +228,8 @@ impl State {
         self.armed(step, false);
         self.calls.coming.retain(|it| it.1 != step);
         for attempt in self.attempts.values_mut() {
-            attempt.following.retain(|following| *following != step);
+            attempt.following.retain(|it| it.0 != step);
         }
-        let stepping = self.threads.iter().filter(|(_, thread)| thread.mode.step() == Some(step));
-        for thread in stepping.map(|(thread, _)| *thread).collect::<Vec<_>>() {
-            self.set_mode(thread, Mode::Run);
-        }
+        self.end_modes(self.strands_where(|_, mode| mode.step() == Some(step)));
     }
 }

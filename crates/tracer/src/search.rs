@@ -14,9 +14,10 @@ use crate::host::send;
 use crate::inspect::known::import;
 use crate::mode::{Anchor, Mode, Position, Stride};
 use crate::names::FullNames;
-use crate::state::{self, State, Thread};
+use crate::state::{self, State};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, alarm, backend};
+use crate::strands::Strand;
+use crate::{ThreadHandle, alarm, backend, methods};
 
 /// The longest that a line runs with launches held.
 const ROUND: Duration = Duration::from_secs(1);
@@ -94,7 +95,7 @@ impl Search {
         earlier: Option<&Held>,
     ) -> Mode {
         let held = Held { launches: Vec::new(), made: earlier.map_or(0, |held| held.made) };
-        let deadline = Some(begin_round(thread));
+        let deadline = Some(begin_round(thread, step));
         Mode::Searching(Box::new(Self {
             step,
             anchor,
@@ -132,7 +133,7 @@ impl Search {
         self.held.made += 1;
         self.is_launching = true;
         if self.deadline.is_none() && matches(&self.target, &launch, &traits) {
-            self.deadline = Some(begin_round(thread));
+            self.deadline = Some(begin_round(thread, self.step));
         }
         if self.deadline.is_some() {
             self.held.launches.push((launch, traits));
@@ -151,14 +152,14 @@ impl Search {
     }
 }
 
-fn begin_round(thread: ThreadHandle) -> Instant {
+fn begin_round(thread: ThreadHandle, step: StepId) -> Instant {
     let deadline = Instant::now() + ROUND;
-    alarm::after(ROUND, move || time_out(thread));
+    alarm::after(ROUND, move || time_out(thread, step));
     deadline
 }
 
 /// Ends a round that the line has outlasted. Only a pause needs Python's lock, which the line may be holding.
-fn time_out(thread: ThreadHandle) {
+fn time_out(thread: ThreadHandle, step: StepId) {
     let must_pause = |state: &mut State| {
         let ticket = state.threads.get(&thread)?.ticket;
         let search = state.search_mut(thread).filter(|search| search.is_due())?;
@@ -167,10 +168,11 @@ fn time_out(thread: ThreadHandle) {
         }
         Some(state.decide(thread, false))
     };
-    let Some(must_pause_now) = state::with(must_pause) else { return };
+    let Some(strand) = state::with(|state| state.strand_with(thread, step)) else { return };
+    let Some(must_pause_now) = state::with(|state| state.within(strand, must_pause)) else { return };
     alarm::attached(|py| {
         if must_pause_now {
-            pause_from_outside(py, thread, |state| must_pause(state) == Some(true))?;
+            pause_from_outside(py, strand, |state| must_pause(state) == Some(true))?;
         }
         stop::catch_up(py)
     });
@@ -179,23 +181,27 @@ fn time_out(thread: ThreadHandle) {
 /// Reading a thread's frames lets others run, so `must_pause` is asked again afterwards.
 fn pause_from_outside(
     py: Python<'_>,
-    thread: ThreadHandle,
+    strand: Strand,
     must_pause: impl FnOnce(&mut State) -> bool,
 ) -> PyResult<()> {
-    if let Some(scene) = or_awaiting(py, thread, Scene::of_running(py, thread)?)? {
-        state::with(|state| {
-            if must_pause(state) { state.pause_ambiguous(thread, scene) } else { state.discard(scene) }
-        });
+    let is_awaiting = strand.call.is_some() && methods::stack_if_awaiting(py, strand)?.is_some();
+    let running = if is_awaiting { None } else { Scene::of_running(py, strand.thread)? };
+    if let Some(scene) = or_awaiting(py, strand, running)?.map(|it| it.of_strand(strand)) {
+        let pause = |state: &mut State| match must_pause(state) {
+            true => state.pause_ambiguous(strand.thread, scene),
+            false => state.discard(scene),
+        };
+        state::with(|state| state.within(strand, pause));
     }
     Ok(())
 }
 
 /// `scene`, or else the searched frame: while a coroutine awaits, it is on no thread's stack.
-fn or_awaiting(py: Python<'_>, thread: ThreadHandle, scene: Option<Scene>) -> PyResult<Option<Scene>> {
+fn or_awaiting(py: Python<'_>, strand: Strand, scene: Option<Scene>) -> PyResult<Option<Scene>> {
     if scene.is_some() {
         return Ok(scene);
     }
-    let anchor = state::with(|state| Some(state.search_mut(thread)?.anchor.clone()));
+    let anchor = state::with(|state| Some(state.search_in(strand)?.anchor.clone()));
     Scene::new(py, stack_from(anchor.and_then(|anchor| anchor.coroutine(py)))?, Stage::InLine)
 }
 
@@ -219,7 +225,7 @@ impl State {
     /// A call of a shared actor is no candidate. True for the first that the search would have matched.
     pub fn pass_shared_actor(&mut self, thread: ThreadHandle, function: &str) -> bool {
         let Some(searcher) = self.searcher_for(thread) else { return false };
-        let (ticket, Some(search)) = (self.threads[&searcher].ticket, self.search_mut(searcher)) else {
+        let (ticket, Some(search)) = (self.threads[&searcher.thread].ticket, self.search_in(searcher)) else {
             return false;
         };
         let is_other =
@@ -232,23 +238,32 @@ impl State {
     }
 
     pub fn search_mut(&mut self, thread: ThreadHandle) -> Option<&mut Search> {
-        match &mut self.threads.get_mut(&thread)?.mode {
+        self.search_in(self.strand_on(thread))
+    }
+
+    fn search_in(&mut self, strand: Strand) -> Option<&mut Search> {
+        match self.threads.get_mut(&strand.thread)?.mode_for(strand.call)? {
             Mode::Searching(search) => Some(search),
             _ => None,
         }
     }
 
-    /// The thread whose search this one's launches count in: itself, or the one whose line gave it its work.
-    pub fn searcher_for(&self, handle: ThreadHandle) -> Option<ThreadHandle> {
+    /// The strand whose search this thread's launches count in: its own, or the one whose line gave it its work.
+    pub fn searcher_for(&self, handle: ThreadHandle) -> Option<Strand> {
         let thread = self.threads.get(&handle)?;
         if let Mode::Searching(_) = thread.mode {
-            return Some(handle);
+            return Some(self.strand_on(handle));
         }
         let step = thread.serves?;
-        let is_served = |other: &Thread| {
-            other.ticket == thread.ticket && matches!(&other.mode, Mode::Searching(it) if it.step == step)
+        let is_served = |other: Strand, mode: &Mode| {
+            self.threads[&other.thread].ticket == thread.ticket
+                && matches!(mode, Mode::Searching(it) if it.step == step)
         };
-        self.threads.iter().find(|(_, other)| is_served(other)).map(|(searcher, _)| *searcher)
+        self.strands_where(is_served).pop()
+    }
+
+    pub fn search_for(&mut self, handle: ThreadHandle) -> Option<&mut Search> {
+        self.search_in(self.searcher_for(handle)?)
     }
 
     /// Acts on what is held, if the thread is searching. True if it must pause, with none or several matching.
@@ -335,10 +350,10 @@ pub(crate) fn end_round(py: Python<'_>) -> PyResult<()> {
     match state::with(|state| state.searcher_for(me)) {
         None => Ok(()),
         Some(_) if !is_on_the_line(py)? => Ok(()),
-        Some(searcher) if searcher == me => settle(py, Reached::Middle).map(drop),
+        Some(searcher) if searcher.thread == me => settle(py, Reached::Middle).map(drop),
         Some(searcher) => {
-            let must_pause = |state: &mut State| state.decide(searcher, false);
-            if state::with(must_pause) {
+            let must_pause = |state: &mut State| state.decide(searcher.thread, false);
+            if state::with(|state| state.within(searcher, must_pause)) {
                 pause_from_outside(py, searcher, must_pause)?;
             }
             stop::catch_up(py)
@@ -363,7 +378,8 @@ pub(crate) fn settle(py: Python<'_>, reached: Reached<'_, '_>) -> PyResult<bool>
         stack = stack_from(Live::current(py))?;
     }
     let stage = if line_is_over { Stage::AfterLine } else { Stage::InLine };
-    if let Some(scene) = or_awaiting(py, me, Scene::new(py, stack, stage)?)? {
+    let strand = state::with(|state| state.strand_on(me));
+    if let Some(scene) = or_awaiting(py, strand, Scene::new(py, stack, stage)?)? {
         state::with(|state| state.pause_ambiguous(me, scene));
     }
     stop::park(py)?;

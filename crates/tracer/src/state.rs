@@ -20,6 +20,7 @@ use crate::mode::Mode;
 use crate::pace::Meter;
 use crate::sites::Sites;
 use crate::stop::{Callback, Stop};
+use crate::strands::Strand;
 use crate::{ThreadHandle, guard};
 
 /// An offer can arrive just after its session's end, but not much later.
@@ -62,8 +63,8 @@ pub(crate) struct Attempt {
     pub main: ThreadHandle,
     /// The kernel's id for that thread, if it was traced from its start.
     pub main_id: Option<libc::pid_t>,
-    /// The `follow` steps during which its breakpoints do not fire.
-    pub following: Vec<StepId>,
+    /// The `follow` steps during which its breakpoints do not fire, each with the call that it began in.
+    pub following: Vec<(StepId, Option<Ticket>)>,
     pub pace: Pace,
     /// Set while it is a copy of a paused task.
     pub standstill: Option<crate::standstill::Standstill>,
@@ -73,6 +74,9 @@ pub(crate) struct Attempt {
 pub(crate) struct Thread {
     pub ticket: Ticket,
     pub mode: Mode,
+    /// In an actor, the call that `mode` is for, and the modes of the thread's other calls.
+    pub call: Option<Ticket>,
+    pub shelf: Vec<(Option<Ticket>, Mode)>,
     /// A thread that was blocked when this was set parks at its next event.
     pub stop: Option<Stop>,
     /// It is to park for its attempt's `standstill`.
@@ -88,7 +92,11 @@ pub(crate) struct Thread {
 
 impl Thread {
     pub fn watches(&self, code: usize) -> bool {
-        self.is_unparked() || self.mode.watches(code)
+        self.is_unparked() || self.is_stepped_in(code)
+    }
+
+    pub fn is_stepped_in(&self, code: usize) -> bool {
+        self.modes().any(|(_, mode)| mode.watches(code))
     }
 
     pub fn must_park(&self) -> bool {
@@ -170,7 +178,7 @@ impl State {
             // The pause that it waits for may be another session's.
             Some(attempt) => {
                 (attempt.session, attempt.following) = Default::default();
-                self.threads_of(ticket).into_iter().for_each(|it| self.resume(it, Mode::Run, None));
+                self.threads_of(ticket).into_iter().for_each(|it| self.run_free(it));
             }
             None => self.remove_attempt(ticket),
         }
@@ -199,8 +207,8 @@ impl State {
     /// Whether breakpoints pass this thread by.
     pub fn is_muted(&self, thread: ThreadHandle) -> bool {
         self.threads.get(&thread).is_none_or(|thread| {
-            thread.mode.mutes_breakpoints()
-                || self.attempts.get(&thread.ticket).is_none_or(|attempt| !attempt.following.is_empty())
+            let follows = |attempt: &Attempt| attempt.following.iter().any(|(_, call)| *call == thread.call);
+            thread.mode.mutes_breakpoints() || self.attempts.get(&thread.ticket).is_none_or(follows)
         })
     }
 
@@ -229,6 +237,8 @@ impl State {
                 let fresh = Thread {
                     ticket,
                     mode: Mode::Run,
+                    call: None,
+                    shelf: Vec::new(),
                     stop: None,
                     is_still: false,
                     callbacks: None,
@@ -254,11 +264,15 @@ impl State {
 
     /// As one thread stops, the others cease to look for the function's first line.
     pub fn end_entry(&mut self, ticket: Ticket, landed: Option<StepId>) {
-        for handle in self.threads_of(ticket) {
-            if matches!(self.threads[&handle].mode, Mode::Entry { step, .. } if step == landed) {
-                self.set_mode(handle, Mode::Run);
-            }
-        }
+        let looks = |strand: Strand, mode: &Mode| {
+            self.threads[&strand.thread].ticket == ticket
+                && matches!(mode, Mode::Entry { step, .. } if *step == landed)
+        };
+        self.end_modes(self.strands_where(looks));
+    }
+
+    pub fn end_modes(&mut self, strands: Vec<Strand>) {
+        strands.into_iter().for_each(|it| self.within(it, |state| state.set_mode(it.thread, Mode::Run)));
     }
 
     /// Any launches that the old mode still holds go free.
@@ -293,13 +307,19 @@ impl State {
     fn has_shared_entry(&self, handle: ThreadHandle) -> bool {
         self.threads.get(&handle).is_some_and(|thread| {
             matches!(thread.mode, Mode::Entry { .. })
+                && thread.call.and_then(|call| self.calls.thread_of(call)) != Some(handle)
                 && self.attempts.get(&thread.ticket).is_some_and(|attempt| attempt.main != handle)
         })
     }
 
+    fn run_free(&mut self, handle: ThreadHandle) {
+        self.resume(handle, Mode::Run, None);
+        self.end_modes(self.strands_where(|it, _| it.thread == handle));
+    }
+
     pub fn remove_thread(&mut self, handle: ThreadHandle) {
         if self.threads.contains_key(&handle) {
-            self.resume(handle, Mode::Run, None);
+            self.run_free(handle);
             self.with_meter(handle, std::mem::take);
             let thread = self.threads.remove(&handle);
             self.discard(thread);

@@ -16,6 +16,7 @@ use crate::host::{host, send};
 use crate::mode::Mode;
 use crate::search::{self, Held};
 use crate::state::{self, State};
+use crate::strands::{self, Strand};
 use crate::{ThreadHandle, alarm, backend, guard, inspect, standstill};
 
 /// Work for a parked thread. An error ends its pause, and is raised in it.
@@ -82,6 +83,11 @@ impl Scene {
         Self::new(py, stack_from(innermost)?, Stage::InLine)
     }
 
+    /// For a scene of this strand that another thread has read.
+    pub fn of_strand(self, strand: Strand) -> Self {
+        Self { seen_by: (strand.thread, strand.call), ..self }
+    }
+
     pub fn show_outcome(&mut self, name: &'static str, value: &Bound<'_, PyAny>) {
         let value = share(value);
         self.stack.iter_mut().for_each(|view| view.outcome = Some((name, value.clone())));
@@ -112,16 +118,20 @@ impl State {
         else {
             return self.discard(scene);
         };
-        let interrupted = match (&reason, self.threads.get_mut(&handle)) {
-            (Reason::Breakpoint(_) | Reason::Effect(_), Some(thread)) if thread.mode.step() == step => {
-                std::mem::take(&mut thread.mode)
-            }
-            _ => Mode::Run,
-        };
-        self.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
-        self.end_entry(ticket, step);
         let Scene { stack, args, stage, seen_by: (reader, call) } = scene;
         let call = if reader == handle { self.calls.if_open(call) } else { self.calls.only_one_on(handle) };
+        let strand = step.and_then(|step| self.strand_with(handle, step));
+        let interrupted = self.within(strand.unwrap_or(Strand { thread: handle, call }), |state| {
+            let interrupted = match (&reason, state.threads.get_mut(&handle)) {
+                (Reason::Breakpoint(_) | Reason::Effect(_), Some(thread)) if thread.mode.step() == step => {
+                    std::mem::take(&mut thread.mode)
+                }
+                _ => Mode::Run,
+            };
+            state.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
+            interrupted
+        });
+        self.end_entry(ticket, step);
         let frames = stack.iter().map(|view| view.shown.clone()).collect();
         let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args, call };
         standstill::report_locks(paused.stop);
@@ -143,9 +153,11 @@ impl State {
 
     /// Ends the thread's stop, if it has one, and frees what that holds.
     pub fn resume(&mut self, handle: ThreadHandle, mode: Mode, chosen: Option<(TaskId, StepId)>) {
+        let mut strand = self.strand_on(handle);
         if let Some(thread) = self.threads.get_mut(&handle)
             && let Some(mut stop) = thread.stop.take()
         {
+            strand.call = self.calls.if_open(stop.paused.call);
             send(FromTracer::Resumed(stop.paused.stop));
             stop.held.free(thread.ticket, chosen);
             crate::effects::note_resumed(stop.paused.stop);
@@ -153,7 +165,7 @@ impl State {
             self.discard(stop);
             self.review_pace(handle);
         }
-        self.set_mode(handle, mode);
+        self.within(strand, |state| state.set_mode(handle, mode));
     }
 
     pub fn stop_mut(&mut self, handle: ThreadHandle) -> Option<&mut Stop> {
@@ -184,7 +196,9 @@ pub(crate) fn catch_up(py: Python<'_>) -> PyResult<()> {
 }
 
 /// Waits for as long as the calling thread has a stop or is kept still, and runs its callbacks.
+/// The thread's mode is then that of the call which it is in.
 pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
+    strands::focus(py);
     let me = ThreadHandle::current(py);
     let begin = |state: &mut State| {
         let thread = state.threads.get_mut(&me).filter(|thread| thread.must_park())?;
@@ -211,6 +225,7 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
         host.retake_slot(py, ticket);
         PARKED.set(PARKED.get() + began.elapsed());
         outcome?;
+        strands::focus(py);
         search::label_context(py)?;
     }
     Ok(())
@@ -227,7 +242,8 @@ pub fn time_parked() -> Duration {
 
 /// Whether any of the attempt's threads is.
 pub fn is_stopped_or_stepping(ticket: Ticket) -> bool {
-    let is = |it: &state::Thread| it.ticket == ticket && (it.stop.is_some() || !matches!(it.mode, Mode::Run));
+    let is_stepping = |it: &state::Thread| it.modes().any(|(_, mode)| !matches!(mode, Mode::Run));
+    let is = |it: &state::Thread| it.ticket == ticket && (it.stop.is_some() || is_stepping(it));
     guard::is_active() && state::with(|state| state.threads.values().any(is))
 }
 

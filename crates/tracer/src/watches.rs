@@ -40,8 +40,20 @@ static WATCHES: LazyLock<Mutex<Watches>> = LazyLock::new(Mutex::default);
 struct Watches {
     catches: Vec<Kept>,
     ended: VecDeque<u64>,
-    /// By the attempt's own thread.
-    attempts: FxHashMap<ThreadHandle, Watched>,
+    attempts: FxHashMap<Key, Watched>,
+}
+
+/// A task goes by its own thread. An actor's calls may share one.
+#[derive(PartialEq, Eq, Hash)]
+enum Key {
+    Thread(ThreadHandle),
+    Call(Ticket),
+}
+
+impl Key {
+    fn here(py: Python<'_>) -> Self {
+        crate::methods::current(py).map_or_else(|| Self::Thread(ThreadHandle::current(py)), Self::Call)
+    }
 }
 
 type Order = Arc<(PeerId, Catch)>;
@@ -145,7 +157,8 @@ pub fn watch(
         if !orders.is_empty() {
             let watched =
                 Watched { ticket, code: code.map(|it| share(&it.0)), orders, toll: Toll::new(ticket) };
-            change(py, |watches| watches.attempts.insert(ThreadHandle::current(py), watched));
+            let key = Key::here(py);
+            change(py, |watches| watches.attempts.insert(key, watched));
             watching::note_new_attempt(py)?;
         }
         Ok(())
@@ -169,7 +182,8 @@ fn keep(py: Python<'_>, order: &(PeerId, Catch)) -> PyResult<Option<Order>> {
 #[inline]
 pub fn unwatch(py: Python<'_>) {
     if Flag::Watching.is_set() {
-        change(py, |watches| watches.attempts.remove(&ThreadHandle::current(py)));
+        let keys = [Key::here(py), Key::Thread(ThreadHandle::current(py))];
+        change(py, |watches| keys.map(|key| watches.attempts.remove(&key)));
     }
 }
 
@@ -229,9 +243,12 @@ pub(crate) fn has_site(code: usize, test: impl Fn(&Sites) -> bool) -> bool {
 
 /// The watched attempt that the calling thread works for.
 fn own(py: Python<'_>) -> Option<Watched> {
-    let (me, watches) = (ThreadHandle::current(py), is_on().then(|| WATCHES.lock())?);
-    if let Some(watched) = watches.attempts.get(&me) {
-        return Some(watched.clone());
+    let (me, key) = (ThreadHandle::current(py), is_on().then(|| Key::here(py))?);
+    let watches = WATCHES.lock();
+    if let watched @ Some(_) = watches.attempts.get(&key) {
+        return watched.cloned();
+    } else if let Key::Call(_) = key {
+        return None;
     }
     let host = host().filter(|_| is_programs_thread())?;
     watches.attempts.values().find(|it| runs_one_task() || host.threads(py, it.ticket).contains(&me)).cloned()
@@ -244,7 +261,8 @@ pub(crate) fn count_line(py: Python<'_>) {
 
 /// The calling thread has lost this much to its catches, outside their tests.
 pub(crate) fn charge(py: Python<'_>, lost: Duration) {
-    if let Some(watched) = own(py) {
+    // The exception is about to be thrown into a generator, and a look at the context would lose it.
+    if let Some(watched) = (!PyErr::occurred(py)).then(|| own(py)).flatten() {
         watched.toll.add(|meter| meter.charge(lost));
         watched.pays_for_line(py);
     }
@@ -334,9 +352,7 @@ impl Visit<'_, '_> {
     /// True if the thread paused, and has now been resumed.
     fn test(&self, order: &Order, scope: Scope) -> PyResult<bool> {
         let (py, ticket, session, catch) = (self.frame.0.py(), self.ticket, order.0, &order.1);
-        // An actor's calls may share a thread.
-        let is_match = crate::methods::current(py).is_none_or(|call| call == ticket)
-            && holds(py, session, catch, &scope);
+        let is_match = holds(py, session, catch, &scope);
         drop(scope);
         interrupts::raise_kept()?;
         self.toll.add(|meter| meter.charge(self.began.elapsed()));

@@ -51,7 +51,12 @@ fn guesses(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<&mut Guesses> 
 }
 
 pub(crate) fn doubt(rt: &mut Runtime<impl Host>, ticket: Ticket, lag: Time) {
-    guesses(rt, ticket).into_iter().for_each(|it| it.doubt(lag));
+    let is_call = rt.executor.get(&ticket).is_some_and(|it| it.spec.call.options.callee().is_some());
+    match super::clock_of(rt, ticket).filter(|_| is_call) {
+        // A call has its actor's pace. One that ends during another's pause has not waited for it.
+        Some(clock) => super::set_clock(rt, ticket, (clock.read(rt.now) + lag).min(time(rt.now))),
+        None => guesses(rt, ticket).into_iter().for_each(|it| it.doubt(lag)),
+    }
 }
 
 pub(crate) fn note_blocks(rt: &mut Runtime<impl Host>, ticket: Ticket) {

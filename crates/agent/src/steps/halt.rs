@@ -128,7 +128,11 @@ pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
         return answer_halt(rt, halt, Some(refusal));
     }
     if let Some(Outcome::Failed(Failure::ActorDied, why)) = rt.objects.outcome(id) {
-        return answer_halt(rt, halt, Some((StepError::MachineLost, why.clone())));
+        let error = match why.ends_with("another actor has its name") {
+            true => (StepError::TaskFinished, format!("no constructor runs, as {why}")),
+            false => (StepError::MachineLost, why.clone()),
+        };
+        return answer_halt(rt, halt, Some(error));
     }
     // A backup that has yet to be sent would be marked, and stop while the original runs.
     if rt.owner.get(&task).is_some_and(|it| matches!(it.state, OwnedState::Needs(_) | OwnedState::Ready)) {

@@ -81,6 +81,8 @@ pub enum Remark {
 impl Remark {
     /// A text for `CannotStop`. Unlike the others it is shown each time, as it tells of a stop's end.
     pub const THREAD_RUNS_ON: &str = "the task has finished, so its paused thread runs on undebugged";
+    /// Another that is shown each time. It is sent once for each step.
+    pub const GAVE_WAY: &str = "a call of an async actor has passed a breakpoint, as a stop would have held up the step in another call";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,7 +56,11 @@ pub fn leave_method(
     error: Option<&PyErr>,
 ) -> PyResult<()> {
     match debug {
-        OfferDebug::Marked { .. } => tracer::leave_method(py, instance, call, error),
+        OfferDebug::Marked { .. } => {
+            let paused = tracer::leave_method(py, instance, call, error);
+            super::clock::threads::report_work(call);
+            paused
+        }
         OfferDebug::Test(_) => {
             tracer::unwatch(py);
             error.map_or(Ok(()), |error| tracer::raised(py, call, error).map(drop))

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use hopstep_protocol::Ticket;
-use hopstep_protocol::debug::SessionRoute;
+use hopstep_protocol::debug::{SessionRoute, StepId};
 use hopstep_tracer::Flag;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -82,6 +82,18 @@ pub fn start_script_thread(py: Python<'_>) -> bool {
 #[pyfunction]
 pub fn end_script_thread(py: Python<'_>) {
     hopstep_tracer::thread_ended(py);
+}
+
+/// The `into` that is running the calling thread's line, for work that this gives to another thread.
+#[pyfunction]
+pub fn searching_step(py: Python<'_>) -> Option<u64> {
+    hopstep_tracer::searching_step(py).map(|step| step.0)
+}
+
+/// The calling thread's launches now count in that step, or in none.
+#[pyfunction]
+pub fn serve_step(py: Python<'_>, step: Option<u64>) {
+    hopstep_tracer::serve(py, step.map(StepId));
 }
 
 pub fn is_enlisted() -> bool {

@@ -263,7 +263,7 @@ impl Engine {
                 self.points.returned.truncate(MAX_PAUSED - 1);
                 self.points.returned.push_front((step, value));
             }
-            Remark::CannotStop(why) if why == Remark::THREAD_RUNS_ON => {
+            Remark::CannotStop(why) if [Remark::THREAD_RUNS_ON, Remark::GAVE_WAY].contains(&&*why) => {
                 self.event(EventKind::BreakpointsDropped, task, node, why);
             }
             Remark::Holds(stop, held) => self.stops.locks.note(who.at, stop, held),

@@ -32,7 +32,7 @@ impl State {
     fn needs(&mut self) -> Needs {
         let (mut threads, mut any_watches) = (Vec::new(), false);
         for (handle, thread) in &self.threads {
-            let watches = thread.is_unparked() || thread.mode.is_watching();
+            let watches = thread.is_unparked() || thread.modes().any(|(_, mode)| mode.is_watching());
             let has_points = self.session_of(*handle).is_some_and(|session| !session.points.all.is_empty());
             any_watches |= watches;
             threads.extend((watches || has_points || thread.must_park()).then_some(*handle));

@@ -21,7 +21,7 @@ thread_local! {
 /// The subprocesses that there were during a pause, and what the clock had lost before it.
 static SUBPROCESSES: Mutex<Vec<(Ticket, String, f64)>> = Mutex::new(Vec::new());
 
-fn doubt(ticket: Ticket, lag: f64) {
+pub(super) fn doubt(ticket: Ticket, lag: f64) {
     tell(FromTracer::Doubts { ticket, lag_nanos: (lag * 1e9) as i64 });
 }
 

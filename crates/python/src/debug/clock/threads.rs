@@ -8,7 +8,7 @@ use hopstep_protocol::Ticket;
 use hopstep_protocol::worker::RequestId;
 use pyo3::prelude::*;
 
-use super::{is_own_thread, module, readings, real_time, ticket};
+use super::{NEGLIGIBLE, clock_of, is_own_thread, module, outside, readings, real_time, ticket};
 use crate::link::{Link, Port};
 
 #[derive(Default)]
@@ -66,6 +66,16 @@ fn side_ticket() -> Option<Ticket> {
 pub fn catch_up(has_waited: bool) {
     if let Some(ticket) = side_ticket() {
         lag(readings::left_out(ticket, real_time()), has_waited);
+    }
+}
+
+/// As a threaded actor's call ends. During a pause, says for how much of it this thread has worked.
+pub fn report_work(call: Ticket) {
+    let Some((ticket, clock)) = side_ticket().and_then(|it| Some((it, clock_of(it)?))) else { return };
+    let (now, tasks_lag) = (real_time(), readings::left_out(ticket, real_time()));
+    let worked = (tasks_lag - lag(tasks_lag, false)).min(now - clock.told_at);
+    if clock.is_paused && worked > NEGLIGIBLE {
+        outside::doubt(call, worked);
     }
 }
 
