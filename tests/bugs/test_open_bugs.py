@@ -18,7 +18,6 @@ SCRIPTS = sorted(Path(__file__).parent.glob("*/[a-z]*.py"))
 LIMIT = 200
 PR_SET_CHILD_SUBREAPER = 36
 ONLY_BY_HAND = {
-    "hung_disk_holds_jobs_on_a_node_that_stays_up": "freezes a file system",
     "stop_on_a_dedicated_voter_comes_late": "needs a hundred nodes",
 }
 """These could harm other tests."""

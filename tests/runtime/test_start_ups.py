@@ -117,3 +117,75 @@ def test_a_timeout_leaves_a_loading_process_to_finish(make_cluster, write_script
     importers = [it.name.split()[-1] for it in tmp_path.glob("importing in *")]
     [(km, pid)] = map(str.split, lines(tmp_path / "calls"))
     assert (len(importers), km) == (2, "2") and pid in importers
+
+
+SERVICE = """
+import time, hopstep
+
+if hopstep.is_initialized():
+    time.sleep(1)
+
+@hopstep.remote
+def rate():
+    return 1
+
+@hopstep.remote
+def quote(levels):
+    return hopstep.get(quote.remote(levels - 1) if levels > 1 else rate.remote())
+"""
+IMPATIENT = """
+import hopstep, service
+
+for _ in range(40):
+    if ready := hopstep.wait([ref := service.rate.remote()], timeout=0.5)[0]:
+        break
+    hopstep.cancel(ref)
+print(hopstep.get(ready))
+"""
+HURRIED = """
+import time, hopstep, service
+
+for _ in range(20):
+    try:
+        print(hopstep.get(service.quote.options(deadline=0.9).remote(1)))
+        break
+    except hopstep.exceptions.DeadlineExceededError:
+        # So that jobs do not overlap, which would warm several processes at once.
+        time.sleep(1)
+"""
+
+
+@pytest.mark.parametrize(
+    ("caller", "printed"), [(IMPATIENT, "[1]\n"), (HURRIED, "1\n")], ids=["cancel", "deadline"]
+)
+def test_a_caller_that_gives_up_sooner_than_an_import_ends_is_served(
+    make_cluster, write_script, caller, printed
+):
+    write_script(SERVICE, "service.py")
+    done = run_script(write_script(caller), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == printed
+
+
+HUNG_CACHE = """
+import os, pathlib, hopstep
+
+@hopstep.remote
+def price(data):
+    # Each file that this process could write there is a pipe, whose opening waits for ever.
+    [cache] = pathlib.Path(data).rglob("bytecode")
+    for number in range(1 << 14):
+        os.mkfifo(cache / f"{number}.{os.getpid()}")
+    return __import__("rates").RATE
+
+if __name__ == "__main__":
+    import sys, rates, other
+    hopstep.get(hopstep.remote(other.get_rate).remote())
+    print(hopstep.get(price.remote(sys.argv[1]), timeout=30))
+"""
+
+
+def test_a_write_to_the_cache_of_bytecode_that_hangs_holds_no_task(make_cluster, write_script):
+    cluster = make_cluster(1, 1, connect=False)
+    write_script("RATE = 7", "rates.py")
+    write_script("def get_rate(): pass", "other.py")
+    assert run_script(write_script(HUNG_CACHE), cluster.dir, cluster=cluster).stdout == "7\n"

@@ -66,7 +66,7 @@ pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, 
         ActorNews::Shared => {
             rt.executor.ticket_of(from, actor).into_iter().for_each(|it| sharing::share_instance(rt, it))
         }
-        ActorNews::Holder(holder, held) => queues::hear(rt, (from, holder), actor, held),
+        ActorNews::Holders(held) => queues::hear(rt, from, actor, held),
         ActorNews::Maker(maker, pace) => makers::hear(rt, (from, maker), actor, pace),
         ActorNews::ReleaseMaker(maker) if makers::is_held(rt, maker, actor) => {
             release::release_attempt(rt, maker)

@@ -94,12 +94,14 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        runtime: Runtime<NodeHost>,
+        mut runtime: Runtime<NodeHost>,
         name: String,
         control_events: control::Events,
         scrapes: mpsc::Receiver<Scrape>,
         memory: Measurements,
     ) -> Self {
+        let born = Instant::now();
+        runtime.host.born = hopstep_ring::monotonic();
         Self {
             strain: Strain::new(runtime.slots),
             cpu_judged: cpu_time(),
@@ -115,7 +117,7 @@ impl Driver {
             from_workers: VecDeque::new(),
             exits: Vec::new(),
             has_lease: true,
-            born: Instant::now(),
+            born,
             idle_watch: IdleWatch::new(Instant::now()),
             pulse: Pulse::default(),
             core_claim: CoreClaim::default(),
@@ -187,6 +189,14 @@ impl Driver {
             self.runtime.host.workers.doorbell().wait(doze);
         }
         Pending
+    }
+
+    /// For what has just been read. The process may have been frozen since the turn began, and a deadline have passed.
+    fn catch_up(&mut self) {
+        let now = self.born.elapsed();
+        if now > self.runtime.now + LONG_TURN {
+            self.runtime.wake(now);
+        }
     }
 
     fn update_alert(&mut self) -> bool {
@@ -305,6 +315,7 @@ impl Driver {
     /// Does one round of IO and handles what it brought. False if that was nothing.
     fn drain_net(&mut self, context: &mut Context) -> bool {
         let Ready(first) = self.runtime.host.net.poll_next(context) else { return false };
+        self.catch_up();
         self.on_net(first);
         while let Some(event) = self.runtime.host.net.try_next() {
             self.on_net(event);
@@ -378,6 +389,9 @@ impl Driver {
         if self.from_workers.is_empty() {
             self.exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
             self.strain.messages += self.from_workers.len();
+            if !self.from_workers.is_empty() {
+                self.catch_up();
+            }
         }
         for (worker, message) in self.from_workers.drain(..self.from_workers.len().min(WORKER_MESSAGES)) {
             match message {

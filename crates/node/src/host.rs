@@ -12,7 +12,7 @@ use hopstep_protocol::peer::warming::Lesson;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::stacks::Frame;
 use hopstep_protocol::wire::SHARED_BYTES;
-use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
+use hopstep_protocol::worker::{Offer, OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
 use hopstep_ring::Files;
 use hopstep_runtime::{Host, StackOrder};
@@ -29,6 +29,8 @@ pub struct NodeHost {
     pub workers: Workers,
     pub files: Files,
     pub is_machine_full: bool,
+    /// When the runtime's clock began, by `monotonic`.
+    pub born: Duration,
     pub stacks: StackReaders,
     pub net: Net,
     pub control: Control,
@@ -57,6 +59,9 @@ impl Host for NodeHost {
     fn tell(&mut self, worker: WorkerId, mut message: ToWorker) {
         for value in message.values_mut().filter(|value| value.bytes.len() >= SHARED_BYTES) {
             self.files.name_for(&value.bytes).into_iter().for_each(|name| value.bytes = name);
+        }
+        if let ToWorker::Run(Offer { due: Some(due), .. }) = &mut message {
+            *due = due.saturating_add(self.born);
         }
         self.workers.tell(worker, message);
     }

@@ -212,6 +212,7 @@ impl Node {
             control,
             print_gates: Default::default(),
             is_machine_full: false,
+            born: Duration::ZERO,
         };
         #[cfg_attr(not(feature = "debugger"), expect(unused_mut))]
         let mut runtime = Runtime::new(settings, host);

@@ -226,6 +226,8 @@ pub struct Haste {
     pub is_rushed: bool,
     /// An ancestor has a `timeout`, so a slow start-up is to be reported.
     pub is_below_timeout: bool,
+    /// Since its launch, if it wants resources. It keeps its place in line from one node to the next.
+    pub age_ms: u32,
 }
 
 /// What an executor may do with a task in place of running it.

@@ -193,6 +193,8 @@ pub struct Offer {
     pub spec: Arc<Spec>,
     /// From 1.
     pub attempt: u32,
+    /// From then on it is not to be called. It is by the runtime's clock, which its host converts to the machine's.
+    pub due: Option<Duration>,
     /// The values of `spec.call.deps`, in order.
     pub deps: Vec<Payload>,
     #[cfg(feature = "debugger")]

@@ -167,7 +167,8 @@ impl<H: Host> Runtime<H> {
             FromWorker::Finished { ticket, ending, spent } => executor::finish(self, ticket, ending, spent),
             FromWorker::LongTurn(function) => self.executor.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness, self.now),
-            FromWorker::Imports(..) | FromWorker::LongImport(_) | FromWorker::Pulse => {}
+            FromWorker::Imports(..) | FromWorker::LongImport(_) => {}
+            FromWorker::Pulse => workers::note_answer(self, worker),
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Taped(taped) => crate::tapes::on_taped(self, *taped),
             FromWorker::Kept(refs) => workers::park(self, worker, refs),
@@ -253,7 +254,8 @@ impl<H: Host> Runtime<H> {
 
     /// The driver has timed the workers that `worker_to_time` has named.
     pub fn on_lag(&mut self, lag: Lag) {
-        self.balance.set_lag(lag)
+        self.balance.set_lag(lag);
+        workers::go_round_silent(self);
     }
 
     pub fn on_memory(&mut self, memory: MemoryUse) {

@@ -3,17 +3,25 @@
 //! At each depth, tasks wait in a line. Those of a rush (`owner::rushes`) go on a pile, whose newest is served first.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
+
+use rustc_hash::FxHashSet;
 
 /// Tasks below this depth share one level.
 const DEEPEST: usize = 255;
 /// One turn in so many goes to the bottom of a pile, where a task that nobody gives up on would else wait out the rush.
 const OLDEST_EVERY: u8 = 64;
+/// An item that is removed is looked for only this far from the ends of a line.
+const NEAR_AN_END: usize = 32;
 
 pub struct DepthQueue<T> {
     levels: Vec<Level<T>>,
     /// No level from here on holds anything.
     top: usize,
+    /// With those that are `removed`.
     len: usize,
+    /// Items that are still in their places, and are passed over.
+    removed: FxHashSet<T>,
     /// Counts what has been served. A line and its pile take turns.
     turn: u8,
 }
@@ -41,25 +49,28 @@ impl<T> Level<T> {
 
 impl<T> Default for DepthQueue<T> {
     fn default() -> Self {
-        Self { levels: Vec::new(), top: 0, len: 0, turn: 0 }
+        Self { levels: Vec::new(), top: 0, len: 0, removed: FxHashSet::default(), turn: 0 }
     }
 }
 
-impl<T: Copy + PartialEq> DepthQueue<T> {
+impl<T: Copy + Eq + Hash> DepthQueue<T> {
     pub fn len(&self) -> usize {
-        self.len
+        self.len - self.removed.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
-    /// How many are not top-level tasks.
+    /// About how many are not top-level tasks.
     pub fn nested(&self) -> usize {
-        self.len - self.levels.first().map_or(0, Level::len)
+        self.len().min(self.len - self.levels.first().map_or(0, Level::len))
     }
 
-    fn grow(&mut self, depth: u32) -> &mut Level<T> {
+    fn grow(&mut self, depth: u32, item: T) -> &mut Level<T> {
+        if !self.removed.is_empty() && self.removed.contains(&item) {
+            self.sweep();
+        }
         let level = DEEPEST.min(depth as usize);
         if level >= self.levels.len() {
             self.levels.resize_with(level + 1, || Level { line: VecDeque::new(), pile: VecDeque::new() });
@@ -70,17 +81,17 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
     }
 
     pub fn push(&mut self, depth: u32, item: T) {
-        self.grow(depth).line.push_back(item);
+        self.grow(depth, item).line.push_back(item);
     }
 
     /// For an item that has waited before.
     pub fn push_front(&mut self, depth: u32, item: T) {
-        self.grow(depth).line.push_front(item);
+        self.grow(depth, item).line.push_front(item);
     }
 
     /// It also drops the items at the bottom that are over, which no turn may reach.
     pub fn push_on_pile(&mut self, depth: u32, item: T, is_over: impl Fn(T) -> bool) {
-        let pile = &mut self.grow(depth).pile;
+        let pile = &mut self.grow(depth, item).pile;
         let over = pile.iter().take_while(|item| is_over(**item)).count();
         pile.drain(..over);
         pile.push_back(item);
@@ -88,10 +99,17 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
     }
 
     fn next(&mut self) -> Option<(&mut VecDeque<T>, usize)> {
-        while self.levels[..self.top].last()?.len() == 0 {
-            self.top -= 1;
+        loop {
+            while self.levels[..self.top].last()?.len() == 0 {
+                self.top -= 1;
+            }
+            let (items, index) = self.levels[self.top - 1].next(self.turn);
+            if self.removed.is_empty() || !self.removed.remove(&items[index]) {
+                return Some(self.levels[self.top - 1].next(self.turn));
+            }
+            items.remove(index);
+            self.len -= 1;
         }
-        Some(self.levels[self.top - 1].next(self.turn))
     }
 
     pub fn peek(&mut self) -> Option<T> {
@@ -110,7 +128,7 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
         self.turn = self.turn.wrapping_add(1);
     }
 
-    /// Takes an item out, wherever it was pushed. It is quick for the next one, and for one of the oldest or newest.
+    /// Takes out an item that is here, wherever it was pushed.
     pub fn remove(&mut self, item: T) {
         if let Some((items, index)) = self.next().filter(|(items, index)| items[*index] == item) {
             items.remove(index);
@@ -118,13 +136,29 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
             return;
         }
         for items in self.levels[..self.top].iter_mut().rev().flat_map(|it| [&mut it.line, &mut it.pile]) {
-            let mut inwards = (0..items.len().div_ceil(2)).flat_map(|index| [index, items.len() - 1 - index]);
+            let mut inwards = (0..items.len().div_ceil(2).min(NEAR_AN_END))
+                .flat_map(|index| [index, items.len() - 1 - index]);
             if let Some(index) = inwards.find(|index| items[*index] == item) {
                 items.remove(index);
                 self.len -= 1;
                 return;
             }
         }
+        if self.len > 2 * NEAR_AN_END {
+            self.removed.insert(item);
+        }
+        if self.removed.len() > self.len / 8 {
+            self.sweep();
+        }
+    }
+
+    #[cold]
+    fn sweep(&mut self) {
+        let removed = std::mem::take(&mut self.removed);
+        for items in self.levels.iter_mut().flat_map(|it| [&mut it.line, &mut it.pile]) {
+            items.retain(|item| !removed.contains(item));
+        }
+        self.len = self.levels.iter().map(Level::len).sum();
     }
 
     /// In about the order in which they would be served.
@@ -134,6 +168,7 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
             .rev()
             .flat_map(|it| it.line.iter().chain(it.pile.iter().rev()))
             .copied()
+            .filter(|item| !self.removed.contains(item))
     }
 }
 
@@ -152,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn removing_the_newest_first_compares_few_items() {
+    fn removing_in_any_order_compares_few_items() {
         #[derive(Clone, Copy)]
         struct Counted<'c>(u32, &'c std::cell::Cell<u32>);
         impl PartialEq for Counted<'_> {
@@ -161,12 +196,35 @@ mod tests {
                 self.0 == other.0
             }
         }
-        let comparisons = Default::default();
+        impl Eq for Counted<'_> {}
+        impl Hash for Counted<'_> {
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                self.0.hash(state);
+            }
+        }
+        for (stride, most_each) in [(10_006, 3), (3_001, 100)] {
+            let comparisons = Default::default();
+            let mut queue = DepthQueue::default();
+            (0..10_007).for_each(|item| queue.push(0, Counted(item, &comparisons)));
+            (1..10_007).for_each(|turn| queue.remove(Counted(turn * stride % 10_007, &comparisons)));
+            assert_eq!(Vec::from_iter(queue.iter().map(|item| item.0)), [0]);
+            assert!(comparisons.get() <= most_each * 10_007);
+        }
+    }
+
+    #[test]
+    fn an_item_from_the_middle_is_passed_over_or_takes_its_new_place() {
         let mut queue = DepthQueue::default();
-        (0..1001).for_each(|item| queue.push(0, Counted(item, &comparisons)));
-        (1..1001).rev().for_each(|item| queue.remove(Counted(item, &comparisons)));
-        assert_eq!(Vec::from_iter(queue.iter().map(|item| item.0)), [0]);
-        assert!(comparisons.get() <= 3000);
+        (0..1000).for_each(|item| queue.push(0, item));
+        [400, 500].into_iter().for_each(|item| queue.remove(item));
+        queue.push_front(0, 500);
+        queue.remove(600);
+        assert_eq!(queue.len(), 998);
+        let rest = (0..1000).filter(|item| ![400, 500, 600].contains(item));
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| queue.pop())),
+            Vec::from_iter([500].into_iter().chain(rest))
+        );
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! GPUs and custom resources. An attempt takes all of its own before it is queued, and keeps them until it has ended.
 
+mod reserving;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,8 @@ pub struct Ledger {
     devices: BTreeMap<u64, u64>,
     held: BTreeMap<Ticket, (Resources, Vec<u64>)>,
     waiting: waiting::Waiting,
+    /// The waiter that later ones may not pass.
+    kept_for: Option<Ticket>,
     counts: BTreeMap<u64, Count>,
     /// The waiters for which other nodes were last asked what they have free.
     held_up: Vec<Ticket>,
@@ -152,7 +155,7 @@ fn fits(rt: &Runtime<impl Host>, wanted: &Resources) -> bool {
 
 /// Takes all that is wanted, or nothing.
 fn take(rt: &mut Runtime<impl Host>, ticket: Ticket, wanted: &Resources) -> bool {
-    if !fits(rt, wanted) {
+    if !fits(rt, wanted) || reserving::gives_way(rt, ticket, wanted) {
         return false;
     }
     let (ledger, node) = (&mut rt.ledger, &rt.peers.live[&rt.me]);
@@ -188,7 +191,7 @@ pub fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
         return false;
     }
     rt.executor.prepare_again(ticket);
-    rt.ledger.waiting.insert(ticket, wanted);
+    rt.ledger.waiting.insert(waiting::Rank::of(ticket, &rt.executor[&ticket]), wanted);
     rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
     agent::resources_changed(rt, ticket);
     true
@@ -223,6 +226,7 @@ fn start_waiting(rt: &mut Runtime<impl Host>, kinds: usize) {
 }
 
 pub fn pass_on_waiting(rt: &mut Runtime<impl Host>) {
+    rt.ledger.kept_for = reserving::choose(rt);
     start_waiting(rt, usize::MAX);
     let count = rt.ledger.waiting.kinds().len();
     if count == 0 {
@@ -247,7 +251,7 @@ pub fn pass_on_waiting(rt: &mut Runtime<impl Host>) {
 }
 
 fn may_move(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
-    rt.executor.get(&ticket).is_some_and(|it| it.leeway != Leeway::None)
+    rt.ledger.kept_for != Some(ticket) && rt.executor.get(&ticket).is_some_and(|it| it.leeway != Leeway::None)
 }
 
 fn move_held_to(rt: &mut Runtime<impl Host>, node: PeerId, free: &Resources) {

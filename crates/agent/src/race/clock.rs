@@ -81,6 +81,8 @@ pub struct AttemptTime {
     /// Its futures whose results are here, by when they would have come.
     pub(super) ready: BTreeSet<(Time, u64)>,
     pub(super) futures: Futures,
+    /// Very many open futures are not looked through again until then.
+    pub(super) rests_until: Duration,
     pub(super) turns: Turns,
     /// While its loops may be polling for a paused task.
     pub(super) polls: Option<Polls>,

@@ -12,7 +12,10 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 use hopstep_runtime::view::requests::Goal;
 
-use super::{AttemptTime, Order, arrival_for, look_again, order_of, reader, wait_from_behind};
+use super::{
+    AttemptTime, LONG_WAIT, Order, REST_PER_REF, arrival_for, look_again, look_by, order_of, reader,
+    wait_from_behind,
+};
 use crate::credit;
 use crate::holds::pace::{NEGLIGIBLE, Time, time};
 use crate::runtime::{Host, Request};
@@ -71,8 +74,10 @@ pub(crate) fn await_futures(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 
 /// Futures that are due by this can be answered.
 fn horizon(rt: &Runtime<impl Host>, ticket: Ticket, it: &AttemptTime) -> Time {
-    let open =
-        it.requests.iter().filter(|_| it.is_working_beside_futures()).filter_map(|key| rt.requests.get(key));
+    if !it.is_working_beside_futures() {
+        return it.clock.read(rt.now);
+    }
+    let open = it.requests.iter().filter_map(|key| rt.requests.get(key));
     let pending =
         open.filter_map(|request| credit::earliest_pending(rt, reader(rt, ticket), &request.objects));
     pending.map(|(at, _)| at).fold(it.clock.read(rt.now), Ord::min)
@@ -102,7 +107,28 @@ pub(super) fn queue_future(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     !rt.requests.contains_key(&key)
 }
 
+/// Or each result would cost a look at every open future.
+fn rests(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let (now, Some(state)) = (rt.now, rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()))
+    else {
+        return false;
+    };
+    let it = &mut state.time;
+    let is_long = it.is_working_beside_futures() && it.requests.len() > LONG_WAIT;
+    let Some(&(_, first)) = it.ready.first().filter(|_| is_long) else { return false };
+    let until = it.rests_until;
+    if now < until {
+        look_by(rt, first, until);
+    } else {
+        it.rests_until = now + REST_PER_REF * it.requests.len() as u32;
+    }
+    now < until
+}
+
 pub(super) fn release_futures(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if rests(rt, ticket) {
+        return;
+    }
     let mut idle_horizon = None;
     while let Some(state) = attempt_state(rt, ticket)
         && let Some(&(due, key)) = state.time.ready.first()

@@ -371,13 +371,6 @@ pub enum AgentMessage {
     Release(ObjectId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Holder {
-    Attempt(Ticket),
-    /// It has yet to be sent.
-    Task(TaskId),
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ActorNews {
     /// To a peer that has asked where the actor is: the pace of its start.
@@ -386,9 +379,9 @@ pub enum ActorNews {
     Called(Option<PeerId>),
     /// Owner to executor: it is no longer its session's alone.
     Shared,
-    /// To a queue's node: this has its handle, and is held in this session, or no longer is.
-    Holder(Holder, Option<(PeerId, Paced)>),
-    /// The same, to the node of an actor that has resources, of the attempt that made it.
+    /// To a queue's node: the sessions and paces of all that have its handle at the sender, and are held.
+    Holders(Vec<(PeerId, Paced)>),
+    /// To the node of an actor that has resources: the attempt that made it is held, or no longer is.
     Maker(Ticket, Option<Paced>),
     /// To that attempt's node: a `Release`, for the sake of those resources.
     ReleaseMaker(Ticket),

@@ -5,10 +5,18 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use hopstep_protocol::BlobId;
 
 const FILES: u16 = 1 << 14;
+/// A write that takes longer goes on behind the task's back.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+static IS_WRITING: AtomicBool = AtomicBool::new(false);
 
 pub struct Entry {
     key: [u8; 16],
@@ -28,8 +36,25 @@ impl Entry {
         Some(stored)
     }
 
-    /// A failure costs only time.
-    pub fn write(&self, compiled: &[u8]) {
+    /// A failure costs only time, so a disk that hangs must hold no task up.
+    pub fn write(self, compiled: Vec<u8>) {
+        if IS_WRITING.swap(true, Relaxed) {
+            return;
+        }
+        let (done, is_done) = mpsc::channel();
+        let writer = std::thread::Builder::new().name("hopstep-cache".into()).spawn(move || {
+            self.write_now(&compiled);
+            IS_WRITING.store(false, Relaxed);
+            _ = done.send(());
+        });
+        if let Ok(writer) = writer
+            && is_done.recv_timeout(PATIENCE).is_ok()
+        {
+            _ = writer.join();
+        }
+    }
+
+    fn write_now(&self, compiled: &[u8]) {
         let partial = self.file.with_extension(std::process::id().to_string());
         let written = fs::create_dir_all(self.file.parent().unwrap_or(&self.file))
             .and_then(|()| fs::write(&partial, [compiled, &self.key].concat()))

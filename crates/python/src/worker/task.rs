@@ -111,7 +111,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
     worker.end_loading(py);
-    let uncalled = attempt.is_late.load(Relaxed).then(|| FromWorker::Finished {
+    let is_late =
+        attempt.is_late.load(Relaxed) || task.started.offer.due.is_some_and(|due| monotonic() >= due);
+    let uncalled = is_late.then(|| FromWorker::Finished {
         ticket: attempt.ticket,
         ending: Ending::Interrupted,
         spent: Default::default(),

@@ -55,6 +55,8 @@ pub struct Attempt<A: Records> {
     /// How it is to be cancelled, if it is.
     pub cancel_mode: CancelMode,
     pub arrived: Duration,
+    /// As it arrived, if it wants resources.
+    pub age_ms: u32,
     /// The values of its ref arguments. A lent one is `None` until it has been fetched.
     pub deps: Vec<Option<Resolved>>,
     pub(super) borrowed: Vec<ObjectId>,
@@ -135,6 +137,7 @@ impl<A: Records> Attempt<A> {
             given_up: false,
             cancel_mode: CancelMode::default(),
             arrived,
+            age_ms: 0,
             deps: Vec::new(),
             borrowed: Vec::new(),
             loans: Vec::new(),
@@ -252,7 +255,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
     (attempt.due, attempt.is_rushed) =
         (run.haste.left.map(|left| rt.now.saturating_add(left)), run.haste.is_rushed);
-    attempt.is_below_timeout = run.haste.is_below_timeout;
+    (attempt.is_below_timeout, attempt.age_ms) = (run.haste.is_below_timeout, run.haste.age_ms);
     rt.executor.attempts.insert(ticket, attempt);
     if run.leeway == Leeway::Detour {
         paused_memory::note_detour(rt, ticket);
@@ -325,9 +328,7 @@ pub fn limit_loading(rt: &mut Runtime<impl Host>, ticket: Ticket, grace: Duratio
     if let Some(timeout) = attempt.and_then(|attempt| attempt.spec.call.options.timeout) {
         rt.timers.set(Alarm::Loading(ticket), rt.now.saturating_add(timeout).saturating_add(grace));
     }
-    if attempt.is_some_and(|attempt| attempt.is_below_timeout) {
-        start_ups::begin(rt, ticket, true);
-    }
+    start_ups::begin(rt, ticket, true);
 }
 
 /// A debugged attempt that has ever stopped or waited may have spent its time in a pause. So may any that has
@@ -395,9 +396,11 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         let verdict = match ending {
             Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
             Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
-            Ending::Interrupted if attempt.due == Some(Duration::ZERO) => {
+            Ending::Interrupted if attempt.due == Some(Duration::ZERO) || deadlines::is_late(rt, ticket) => {
                 Verdict::Failed(Failure::Late, owner::late(rt, &attempt.spec.call))
             }
+            // It was not called, and the debugger has given it more time since its offer.
+            Ending::Interrupted if attempt.due.is_some() => Verdict::Bounced(None),
             Ending::Interrupted => Verdict::Bystander,
             Ending::Unfit { error, was_called } => {
                 let (owner, task, retry) =
@@ -496,6 +499,11 @@ pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, w
             return;
         }
         let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
+        if let Some(verdict) = verdict.clone().filter(|_| start_ups::outlasts_cancel(rt, ticket)) {
+            let known_as = rt.executor[&ticket].known_as;
+            unlist(rt, ticket, owner, task);
+            return send_verdict(rt, owner, known_as, ticket, verdict);
+        }
         give_up(rt, ticket, verdict);
     }
 }

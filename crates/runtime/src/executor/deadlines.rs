@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::{Run, Verdict};
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
 
 use super::{attempts, slots, survivors, trails};
 use crate::agent::DebugAttempt;
-use crate::{Host, Runtime, agent, owner, workers};
+use crate::{Host, Runtime, agent, owner};
 
 /// A shorter gap between two turns is no more than a message's own delay.
 const LONG_GAP: Duration = Duration::from_millis(100);
@@ -58,15 +58,6 @@ pub(super) fn set_time_left(rt: &mut Runtime<impl Host>, ticket: Ticket, left: D
 #[inline]
 pub fn is_late(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     time_left(rt, ticket) == Some(Duration::ZERO)
-}
-
-/// Call this before the attempt is given an error. A deadline's comes out of any wait, as an interrupt does, so no later
-/// task may find what it leaves half done.
-pub fn retire_late_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome) {
-    let Some(left) = time_left(rt, ticket) else { return };
-    if left.is_zero() || matches!(error, Outcome::Failed(Failure::Late, _)) {
-        rt.executor[&ticket].worker().into_iter().for_each(|id| workers::drain(rt, id));
-    }
 }
 
 /// A deadline ends an attempt's waits, and so often the attempt. That verdict must not race with its owner's timer.

@@ -13,6 +13,7 @@ mod invariants;
 mod joins;
 mod large_arguments;
 mod large_results;
+mod late_readers;
 mod lingering;
 mod memory;
 mod paused_memory;
@@ -42,7 +43,7 @@ pub use self::attempts::{
     prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
 pub use self::confined::{end_confined, end_run, take_end_of_run};
-pub use self::deadlines::{is_late, note_gap, retire_late_reader, take_late, time_left};
+pub use self::deadlines::{is_late, note_gap, take_late, time_left};
 pub use self::departures::{announce_departure, end_departed_work, has_departed, take_departure};
 pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
@@ -50,6 +51,7 @@ pub use self::invariants::assert_invariants;
 pub use self::joins::{count_joiner, is_childless, join, note_lost_child};
 pub use self::large_arguments::take_arguments;
 pub use self::large_results::send_in_pieces;
+pub use self::late_readers::retire_late_reader;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::paused_memory::is_over_pause_budget;
 pub use self::relief::on_spilled;
@@ -85,6 +87,7 @@ pub struct Executor<A: Records> {
     admission: admission::Admission,
     relief: relief::Relief,
     lingering: lingering::Lingering,
+    late_readers: late_readers::LateReaders,
     intake: intake::Intake,
     rushes: rushes::Rushes,
     fence: fence::Fence,

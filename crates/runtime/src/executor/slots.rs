@@ -16,7 +16,8 @@ use smallvec::SmallVec;
 use super::blocking_history::BlockingHistory;
 use super::shares::Share;
 use super::{
-    Attempt, AttemptState, admission, deadlines, fence, intake, running, rushes, shares, start_ups, starting,
+    Attempt, AttemptState, admission, deadlines, fence, intake, late_readers, running, rushes, shares,
+    start_ups, starting,
 };
 use crate::agent::{DebugAttempt, Records};
 use crate::lanes::{LaneId, Place};
@@ -342,7 +343,8 @@ fn find_spot<H: Host>(
     let is_over_share = share.is_low || usage.own_lasting_milli_cpus > u64::from(share.whole_slots()) * 1000;
     let must_shrink =
         share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
-    if !is_shared && history.is_brief() && milli_cpus <= 1000 && !must_shrink {
+    let is_warming_up = rt.executor.late_readers.concern(attempt, rt.now);
+    if !is_shared && !is_warming_up && history.is_brief() && milli_cpus <= 1000 && !must_shrink {
         if let Some((id, _)) = rt.workers.ending(rt.now).filter(|(_, it)| it.lane == lane).find(fits)
             && may_queue_in_worker(attempt)
         {
@@ -362,6 +364,8 @@ fn find_spot<H: Host>(
             let may_share =
                 || busy_workers(rt, lane).filter(fits).count() + idle.clone().count() >= rt.slots as usize;
             idle.clone().min_by_key(|(_, worker)| worker.alive).filter(|(_, it)| it.alive == 0 || may_share())
+        } else if is_warming_up {
+            late_readers::choose(idle, attempt.spec.depth)
         } else {
             // Parents and leaves keep to their own processes, whose caches are warm for them.
             idle.clone()
@@ -409,7 +413,8 @@ pub(super) fn offer_to(
     is_aside: bool,
 ) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let turn = Turn { may_block: history.may_block(), is_aside, circle: attempt.circle(), now: rt.now };
+    let (depth, circle) = (attempt.spec.depth, attempt.circle());
+    let turn = Turn { may_block: history.may_block(), is_aside, depth, circle, now: rt.now };
     let (cell, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
     rt.executor.admission.reservations.reserve(ticket, &attempt.spec);
     attempt.state = AttemptState::Offered { worker: id, cell };
@@ -419,6 +424,8 @@ pub(super) fn offer_to(
         cell,
         spec: attempt.spec.clone(),
         attempt: attempt.number,
+        // A pause would give it more time.
+        due: attempt.due.filter(|_| !attempt.debug.is_touched()),
         deps: deps.cloned().collect(),
         #[cfg(feature = "debugger")]
         debug: None,
@@ -427,6 +434,7 @@ pub(super) fn offer_to(
     if worker.runnable > 1 || is_aside && rt.arrival_rate.is_at_longest_run() {
         keep_ticking(rt);
     }
+    start_ups::note_offer(rt, ticket);
     if starts_up {
         start_ups::begin(rt, ticket, false);
     }

@@ -19,6 +19,7 @@ pub(super) fn bypass_starting_workers(rt: &mut Runtime<impl Host>) {
         };
         let idle = rt.lanes.idle(worker.lane).take(16).find(|other| can_run_it(&rt.workers[other]));
         if let (Some(idle), &[ticket]) = (idle, &worker.offers[..])
+            && !rt.executor.late_readers.concern(&rt.executor[&ticket], rt.now)
             && slots::unschedule(rt, ticket)
         {
             let history = rt.executor.blocking_history.of(rt.executor.attempts[&ticket].spec.call.function);

@@ -310,12 +310,16 @@ pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let is_pinned = owned.spec.call.options.node.is_some();
     owned.state = OwnedState::Sent(node);
     owned.avoided.iter_mut().for_each(|avoided| avoided.note_sent());
+    let age_ms = match owned.spec.call.options.process().resources.is_empty() {
+        true => 0,
+        false => (rt.now - owned.launched_at).as_millis().try_into().unwrap_or(u32::MAX),
+    };
     let mut run = Run {
         spec: owned.spec.clone(),
         attempt: owned.attempt,
         sharing: tasks::sharing(&rt.executor, owned),
         leeway,
-        haste: Haste { left, is_rushed: owned.is_rushed, is_below_timeout: owned.is_below_timeout },
+        haste: Haste { left, is_rushed: owned.is_rushed, is_below_timeout: owned.is_below_timeout, age_ms },
         deps: Vec::with_capacity(owned.spec.call.deps.len()),
         loans: Vec::new(),
         #[cfg(feature = "debugger")]

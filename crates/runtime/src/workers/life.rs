@@ -61,7 +61,7 @@ pub fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) 
 
 /// Has an empty worker flush its files and leave.
 fn retire(rt: &mut Runtime<impl Host>, id: WorkerId) {
-    if move_on(rt, id, Life::Exiting) {
+    if rt.workers.get(&id).is_some_and(|it| !it.is_silent) && move_on(rt, id, Life::Exiting) {
         rt.host.tell(id, ToWorker::Exit);
         // On a node that is short of memory, its time for exit handlers counts from this.
         rt.workers.table.entry(id).and_modify(|worker| worker.idle_since = rt.now);

@@ -4,6 +4,7 @@ mod bursts;
 mod life;
 mod loaded;
 mod parking;
+mod silence;
 pub mod thrift;
 mod turns;
 mod worker;
@@ -21,6 +22,7 @@ pub use self::life::{
     note_subprocess, reap_workers, remove_worker, retire_some, set_aside, ship_functions, workers_where,
 };
 pub use self::parking::{contents_of, look_at_parked, look_soon, park};
+pub use self::silence::{go_round_silent, note_answer};
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Circle, Life, Worker};
 
@@ -70,7 +72,11 @@ impl Workers {
 
     pub fn note_readiness(&mut self, id: WorkerId, readiness: Readiness, now: Duration) {
         let Some(worker) = self.table.get_mut(&id) else { return };
-        worker.readiness = readiness;
+        match (std::mem::replace(&mut worker.readiness, readiness), readiness) {
+            (Readiness::Importing, _) => worker.slow_import.end = now,
+            (_, Readiness::Importing) => worker.slow_import = worker.turn_began..now,
+            _ => {}
+        }
         if readiness == Readiness::Ready && worker.starting.is_empty() {
             worker.starting.end = now;
         }

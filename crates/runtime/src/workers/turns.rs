@@ -17,6 +17,7 @@ pub struct Turn {
     pub may_block: bool,
     /// It takes no slot.
     pub is_aside: bool,
+    pub depth: u32,
     pub circle: Circle,
     pub now: Duration,
 }
@@ -56,7 +57,7 @@ impl Workers {
         self.ending.retain(|it| *it != id);
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
-        worker.circle = turn.circle;
+        (worker.depth, worker.circle) = (turn.depth, turn.circle);
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);
         (cell, worker)

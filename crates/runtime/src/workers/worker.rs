@@ -44,6 +44,8 @@ pub struct Worker {
     pub readiness: Readiness,
     /// From when it was asked for until it could first run a task. Empty until then.
     pub starting: Range<Duration>,
+    /// From the start of the turn in which an import last turned out to be slow, to that import's end.
+    pub slow_import: Range<Duration>,
     listing: Listing,
     pub grants: crate::ref_map::Holds,
     /// The function groups that it has been sent, and the blobs that it has made itself.
@@ -55,7 +57,7 @@ pub struct Worker {
     pub offers: Vec<Ticket>,
     /// Offer cells that have been used and are free again. The rest follow those that are taken.
     free_cells: Vec<usize>,
-    offers_made: u64,
+    pub(super) offers_made: u64,
     /// Its attempts; those that want the slot; and those that were interrupted and have yet to end.
     pub alive: u32,
     pub runnable: u32,
@@ -81,11 +83,15 @@ pub struct Worker {
     pub(super) has_woken_tasks: bool,
     /// It has yet to answer an interrupt, so something may be stuck holding Python's lock.
     pub is_unresponsive: bool,
+    /// It has left an offer unclaimed for long, and has not been heard of since.
+    pub(super) is_silent: bool,
     pub idle_since: Duration,
     /// It is running its exit handlers, so a kill could lose what its tasks wrote.
     pub is_cleaning_up: bool,
     /// It is draining only for the debugger's sake.
     pub is_set_aside: bool,
+    /// That of its latest task.
+    pub depth: u32,
     pub circle: Circle,
     /// Those that it ran as it said that it is leaving. Their threads may run until it exits.
     pub(super) last_jobs: Vec<JobId>,
@@ -104,6 +110,7 @@ impl Worker {
             life: Life::Serving,
             readiness: Readiness::Starting,
             starting: now..now,
+            slow_import: Range::default(),
             listing: Listing::Unlisted,
             grants,
             blobs,
@@ -128,9 +135,11 @@ impl Worker {
             last_running: None,
             has_woken_tasks: false,
             is_unresponsive: false,
+            is_silent: false,
             idle_since: now,
             is_cleaning_up: false,
             is_set_aside: false,
+            depth: 0,
             circle: Circle::Any,
             last_jobs: Vec::new(),
             spawning_jobs: Vec::new(),

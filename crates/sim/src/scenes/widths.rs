@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::actors::Resources;
+use hopstep_protocol::actors::{ActorMessage, ActorRequest, Life, Part, Resources};
 use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, FromTracer, Hold, LaunchDebug, Marker, Pace, Paused, Reason,
     SessionRoute, StopId,
 };
-use hopstep_protocol::peer::{Leeway, Message, Run, Verdict};
-use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{JobId, Member, Mint, Outcome, Spec, TaskId, Ticket, WorkerId};
+use hopstep_protocol::peer::{Haste, Leeway, Message, Run, Verdict};
+use hopstep_protocol::worker::{FromWorker, Launch, Readiness, Reply, ToWorker, Waiting};
+use hopstep_protocol::{Call, JobId, Member, Mint, Outcome, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{MemoryUse, Runtime, Settings};
 
 use super::executor::Scene;
@@ -24,6 +24,7 @@ const ROUTE: SessionRoute = SessionRoute { session: SESSION, via: NODE };
 struct Caller {
     client: Runtime<SimHost>,
     tasks: Vec<TaskId>,
+    mint: Mint,
 }
 
 impl Caller {
@@ -32,17 +33,21 @@ impl Caller {
         let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
         client.on_member(&Member { name: "n0".into(), ..the_node() });
         client.on_worker(WorkerId::CLIENT, FromWorker::Debug(Box::new(FromTracer::Enlist(ROUTE))));
-        let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
-        let tasks = Vec::from_iter((0..width).map(|_| mint.task(1)));
-        for task in &tasks {
-            let mut call = call(*task);
-            call.options.node = Some("n0".into());
-            let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), ..Default::default() }));
-            client
-                .on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug }));
-        }
-        client.settle();
-        Self { client, tasks }
+        let mut caller = Self { client, tasks: Vec::new(), mint: Mint::new(CLIENT, WorkerId::CLIENT) };
+        (0..width).for_each(|_| _ = caller.launch_one(|_| {}));
+        caller.client.settle();
+        caller
+    }
+
+    fn launch_one(&mut self, change: impl FnOnce(&mut Call)) -> TaskId {
+        let mut call = call(self.mint.task(1));
+        call.options.node = Some("n0".into());
+        change(&mut call);
+        let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), ..Default::default() }));
+        let task = *self.tasks.push_mut(call.task);
+        self.client
+            .on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug }));
+        task
     }
 
     fn wait_for_one(&mut self) {
@@ -101,6 +106,31 @@ fn a_long_wait_tells_of_all_that_was_ready_so_that_the_next_need_not_ask() {
     assert_eq!(caller.answer(), Some(&Vec::from_iter(10..90)[..]));
 }
 
+#[test]
+fn a_queue_hears_of_one_pace_however_many_of_its_holders_wait_for_a_pause() {
+    let news = |holders: usize| {
+        let mut caller = Caller::launch(1);
+        let life = Life { name: None, is_detached: false, concurrency: None, description: "".into() };
+        let queue =
+            caller.launch_one(|it| it.options.change_process(|it| it.actor = Some(Part::Life(life.into()))));
+        caller.client.on_worker(WorkerId::CLIENT, FromWorker::Actors(ActorRequest::HoldQueue(queue).into()));
+        caller.client.settle();
+        let started = ActorMessage::Started { actor: queue, epoch: 1, concurrency: 1 };
+        caller.hear(Duration::ZERO, Message::Actors(started.into()));
+        let table = caller.tasks[0].result(0);
+        for _ in 0..holders {
+            caller.launch_one(|it| (it.deps, it.args.refs) = (vec![table], vec![queue.result(0)]));
+        }
+        caller.client.settle();
+        caller.client.host.sent.clear();
+        caller.pauses(0);
+        (0..10).for_each(|_| caller.hear(SECOND / 10, Message::HasWork));
+        caller.client.host.sent.iter().filter(|(_, it)| matches!(it, Message::Debug(_))).count()
+    };
+    assert!(news(0) < news(1));
+    assert_eq!(news(1000), news(1));
+}
+
 /// A node with a million seats, whose tasks each take some.
 struct Hall {
     scene: Scene,
@@ -120,13 +150,21 @@ impl Hall {
     }
 
     fn send(&mut self, wanted: u64, marker: Option<Marker>) {
+        self.send_with(wanted, marker, Haste::default());
+    }
+
+    fn holdings(&self) -> Vec<u64> {
+        hopstep_runtime::view::resources::holders(&self.scene.node).map(|(_, held)| held["seat"]).collect()
+    }
+
+    fn send_with(&mut self, wanted: u64, marker: Option<Marker>, haste: Haste) {
         let mut call = call(self.mint.task(1));
         call.options.change_process(|process| {
             process.resources.extend(seats(wanted).into_iter().filter(|_| wanted > 0))
         });
         let spec =
             Spec { job: JobId(call.task), call, depth: 0, callers: 0, lineage: Default::default() }.into();
-        let (sharing, haste, deps, loans) = Default::default();
+        let (sharing, deps, loans) = Default::default();
         let marker = marker.map(Box::new);
         let run = Run { spec, attempt: 1, sharing, leeway: Leeway::None, haste, deps, loans, marker };
         self.scene.node.on_message(CLIENT, Message::Run(run));
@@ -180,8 +218,64 @@ fn a_small_demand_behind_very_many_large_ones_still_gets_what_is_free() {
     let (worker, ticket) = hall.start();
     hall.scene.returns(worker, ticket);
     hall.scene.pass(SECOND);
-    let holders = hopstep_runtime::view::resources::holders(&hall.scene.node);
-    assert_eq!(Vec::from_iter(holders.map(|(_, held)| held.clone())), [seats(SEATS - 2), seats(2)]);
+    assert_eq!(hall.holdings(), [SEATS - 2, 2]);
+}
+
+#[test]
+fn a_task_that_has_waited_on_another_node_keeps_its_place() {
+    let mut hall = Hall::new();
+    [SEATS, SEATS - 1].into_iter().for_each(|wanted| hall.send(wanted, None));
+    hall.send_with(SEATS - 2, None, Haste { age_ms: 100, ..Haste::default() });
+    let (worker, ticket) = hall.start();
+    hall.scene.returns(worker, ticket);
+    assert_eq!(hall.holdings(), [SEATS - 2]);
+}
+
+/// All the seats have been wanted for a second, and a later task has had one.
+fn passed_over() -> Hall {
+    let mut hall = Hall::new();
+    [1, SEATS, 2].into_iter().for_each(|wanted| hall.send(wanted, None));
+    hall.scene.pass(SECOND);
+    hall.send(3, None);
+    assert_eq!(hall.holdings(), [1, 2]);
+    hall
+}
+
+#[test]
+fn a_large_demand_that_small_ones_have_passed_gets_what_comes_free() {
+    let mut hall = passed_over();
+    for _ in 0..2 {
+        let (worker, ticket) = hall.start();
+        hall.scene.returns(worker, ticket);
+    }
+    assert_eq!(hall.holdings(), [SEATS]);
+}
+
+#[test]
+fn small_demands_do_not_wait_for_ever_with_a_large_one() {
+    let mut hall = passed_over();
+    hall.scene.pass(SECOND * 3 / 2);
+    assert_eq!(hall.holdings(), [1, 2, 3]);
+}
+
+#[test]
+fn a_frozen_worker_loses_its_offer_and_is_told_to_exit_only_once_it_answers() {
+    let mut hall = Hall::new();
+    hall.send(0, None);
+    let (frozen, first) = hall.start();
+    hall.scene.worker_says(frozen, FromWorker::Readiness(Readiness::Ready));
+    hall.scene.returns(frozen, first);
+    hall.send(0, None);
+    let (_, second) = hall.scene.offered();
+    hall.scene.node.host.told.clear();
+    hall.scene.pass(10 * SECOND);
+    hall.scene.node.on_lag(Default::default());
+    (1..30).for_each(|round| hall.scene.pass(10 * round * SECOND));
+    assert!(matches!(hall.scene.offered(), (worker, ticket) if worker != frozen && ticket == second));
+    let exits = |hall: &Hall| hall.scene.node.host.told.iter().any(|it| matches!(it, (_, ToWorker::Exit)));
+    assert!(!exits(&hall));
+    hall.scene.worker_says(frozen, FromWorker::Pulse);
+    assert!(exits(&hall));
 }
 
 /// A node with this many sixteenths of its memory in use, where the first call of a function is paused.
