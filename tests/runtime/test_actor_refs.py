@@ -1,13 +1,15 @@
 """Refs that an actor's method returns."""
 
 import os
+import subprocess
+import sys
 
 import pytest
 from actor_classes import Ledger, await_file
 
 import hopstep
 from hopstep import get
-from support import PATIENCE, eventually, is_running
+from support import PATIENCE, environment, eventually, is_running, run_hopstep
 
 
 @pytest.mark.parametrize("is_killed", [False, True], ids=["dropped", "killed"])
@@ -100,7 +102,8 @@ def test_a_recursive_cancel_spares_the_actor_and_the_calls_that_a_retried_task_m
     assert get([priced, made.add.remote(0)]) == [120, 1]
 
 
-def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, tmp_path):
+@pytest.mark.parametrize("first", ["a client", "an actor", "an actor that drops it"])
+def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, tmp_path, first):
     @hopstep.remote(node="n2")
     class Clerk:
         def __init__(self):
@@ -116,13 +119,127 @@ def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, t
         def ask(self, clerk):
             self.ref = get(clerk.order.remote())
 
+        def drop(self):
+            self.ref = None
+
         def read(self):
             return get(self.ref)
 
     cluster = make_cluster(node="n0")
     clerk, buyers = Clerk.remote(), [Buyer.options(node=node).remote() for node in ("n0", "n1")]
-    for buyer in buyers:
-        get(buyer.ask.remote(clerk), timeout=PATIENCE)
+    held = get(clerk.order.remote() if first == "a client" else buyers[0].ask.remote(clerk))
+    get(buyers[1].ask.remote(clerk))
+    if first == "an actor that drops it":
+        get(buyers[0].drop.remote())
     cluster.kill("n2")
     (tmp_path / "go").touch()
-    assert get([buyer.read.remote() for buyer in buyers], timeout=PATIENCE) == [120, 120]
+    refs = [buyers[1].read.remote()]
+    refs += {"a client": [held], "an actor": [buyers[0].read.remote()]}.get(first, [])
+    assert get(refs, timeout=PATIENCE) == [120] * len(refs)
+
+
+def draw(folder):
+    await_file(folder / "go")
+    return os.urandom(8), [hopstep.put("table"), hopstep.remote(abs).remote(-1)]
+
+
+@hopstep.remote(node="n1")
+class Cache:
+    def __init__(self, folder):
+        self.ref = hopstep.remote(draw).options(node="n0").remote(folder)
+
+    def lookup(self):
+        return self.ref
+
+    def read(self):
+        return get(self.ref)[0]
+
+
+def ask(cache, node):
+    return get(hopstep.remote(lambda: get(cache.lookup.remote())).options(node=node).remote())
+
+
+def test_a_cached_ref_outlives_the_node_of_its_first_caller(make_cluster, tmp_path):
+    cluster = make_cluster(node="n0")
+    cache, first = Cache.remote(tmp_path), Ledger.options(node="n2").remote()
+    get(first.__ray_call__.remote(lambda it: it.add(get(cache.lookup.remote()))))
+    ref = get(cache.lookup.remote())
+    cluster.kill("n2")
+    (tmp_path / "go").touch()
+    assert get(ref, timeout=PATIENCE)[0] == get(cache.read.remote(), timeout=PATIENCE)
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["stays", "is killed"])
+def test_a_second_clients_ref_needs_neither_the_first_nor_the_actors_node(
+    make_cluster, write_script, tmp_path, is_killed
+):
+    source = """
+        import sys, hopstep
+        hopstep.init(namespace="shop", node="n0")
+        ref = hopstep.get(hopstep.get_actor("cache").lookup.remote())
+        print(flush=True)
+        print(hopstep.get(ref)[0].hex())
+    """
+    cluster = make_cluster(node="n0")
+    cache = Cache.options(name="cache", namespace="shop").remote(tmp_path)
+    command = [sys.executable, write_script(source)]
+    with subprocess.Popen(command, env=environment(cluster), stdout=subprocess.PIPE) as first:
+        try:
+            first.stdout.readline()
+            ref = get(cache.lookup.remote())
+            first.kill() if is_killed else cluster.kill("n1")
+            (tmp_path / "go").touch()
+            drawn, inner = get(ref, timeout=PATIENCE)
+            assert get(inner, timeout=PATIENCE) == ["table", 1]
+            assert is_killed or first.stdout.readline().decode().strip() == drawn.hex()
+        finally:
+            first.kill()
+
+
+def test_a_pending_ref_outlives_the_nodes_that_it_has_passed_one_by_one(make_cluster, tmp_path):
+    cluster = make_cluster(5, node="n0")
+    cache = Cache.remote(tmp_path)
+    ref = ask(cache, "n2")
+    cluster.kill("n2")
+    cluster.wait_for_state("n2", "lost")
+    assert get(cache.lookup.remote()) == ref
+    cluster.kill("n1")
+    (tmp_path / "go").touch()
+    assert get(get(ref, timeout=PATIENCE)[1], timeout=PATIENCE) == ["table", 1]
+
+
+def test_a_drain_does_not_wait_for_a_ref_that_the_node_has_dropped(make_cluster, tmp_path):
+    cluster = make_cluster(4, node="n0")
+    cache = Cache.remote(tmp_path)
+    peek = hopstep.remote(lambda: get(cache.lookup.remote()) and None)
+    get(peek.options(node="n3").remote())
+    run_hopstep("drain", "n3", cluster=cluster)
+    ref = get(cache.lookup.remote())
+    cluster.kill("n1")
+    (tmp_path / "go").touch()
+    assert get(get(ref, timeout=PATIENCE)[1], timeout=PATIENCE) == ["table", 1]
+
+
+@pytest.mark.parametrize("origin", ["a client's, in a value", "a client's, awaited", "an actor's"])
+def test_an_actor_keeps_a_ref_without_the_node_that_passed_it_on(make_cluster, tmp_path, origin):
+    cluster = make_cluster(node="n0")
+    keeper, maker = (Ledger.options(node="n0").remote(), Ledger.options(node="n1").remote())
+    own = [hopstep.remote(price).options(node="n0").remote(tmp_path)]
+
+    @hopstep.remote(node="n2")
+    def pass_on():
+        if origin == "an actor's":
+            get(maker.__ray_call__.remote(lambda it: it.add(hopstep.put(120))))
+            get(keeper.add.remote(get(maker.read.remote())))
+        elif origin == "a client's, in a value":
+            get(keeper.__ray_call__.remote(lambda it, box: it.add(get(box[0])), [hopstep.put(own)]))
+        else:
+            keep = lambda it, refs: (hopstep.wait(refs, timeout=0.1), it.add(refs))
+            get(keeper.__ray_call__.remote(keep, own))
+        get(keeper.where.remote())
+
+    get(pass_on.remote())
+    cluster.kill("n2")
+    cluster.wait_for_state("n2", "lost")
+    (tmp_path / "go").touch()
+    assert get(keeper.__ray_call__.remote(lambda it: get(it.entries[0])), timeout=PATIENCE) == [120]

@@ -371,8 +371,8 @@ pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId)
 pub(crate) fn mark_returned_ref(rt: &Runtime<impl Host>, returned_ref: &mut ReturnedRef) {
     let id = returned_ref.object;
     if let ReturnedRefState::Pending { spec, debug, .. } = &mut returned_ref.state {
-        *debug =
-            (rt.owner[&spec.call.task].debug.marker().cloned().map(Box::new), holds::object_pace(rt, id));
+        let marker = rt.owner.get(&spec.call.task).and_then(|owned| owned.debug.marker());
+        *debug = (marker.cloned().map(Box::new), holds::object_pace(rt, id));
     }
     returned_ref.history = credit::history_of(rt, id).map(Box::new);
 }

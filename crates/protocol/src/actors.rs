@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::peer::Loan;
+use crate::peer::{Loan, Transfer};
 use crate::usage::Spent;
 use crate::worker::{Ending, RequestId};
 use crate::{Blob, Call, JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket};
@@ -241,6 +241,19 @@ pub enum ActorMessage {
         client: PeerId,
         gateway: PeerId,
     },
+    Standby(StandbyMessage),
+}
+
+/// About pending refs whose lines of owners are closed. Only their owner and its *standby* may run their calls.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StandbyMessage {
+    /// The transfer returns these refs. Answered by `StandsBy`.
+    Appoint(Vec<ObjectId>, Transfer),
+    StandsBy(Vec<ObjectId>),
+    Dismiss(ObjectId),
+    Resigns(ObjectId),
+    /// To a peer that has been promised the value: these can send it too.
+    Sources(ObjectId, Vec<PeerId>),
 }
 
 impl ActorMessage {

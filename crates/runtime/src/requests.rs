@@ -231,6 +231,9 @@ fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8
         return true;
     }
     agent::reading(rt, by, &objects);
+    if rt.executor.is_instance(by) {
+        crate::actors::note_read_by_instance(rt, objects.to_vec());
+    }
     let mut arbiters = Vec::new();
     let hand_out = |id| {
         let value = objects::hand_out(rt, id);

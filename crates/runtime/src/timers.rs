@@ -53,6 +53,7 @@ pub enum Alarm<A> {
     Unclaimed(PeerId),
     NoRoom(ObjectId),
     Titles,
+    Standbys,
     Echo(u64),
     Unplaceable(TaskId),
     Executors,

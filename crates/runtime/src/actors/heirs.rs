@@ -66,6 +66,8 @@ fn keep(rt: &mut Runtime<impl Host>, from: PeerId, will: &Will) {
         objects::borrow(rt, from, *loan);
         objects::retain(rt, loan.object);
     }
+    // A will names only one client.
+    super::ask_whose(rt, refs_of(will).collect());
 }
 
 fn discard(rt: &mut Runtime<impl Host>, actor: TaskId) {

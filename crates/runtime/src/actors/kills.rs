@@ -89,7 +89,7 @@ fn pass_on(rt: &mut Runtime<impl Host>, mut kill: Kill) {
     // With no lender left, the instance's node knows the owner.
     let next = match mailboxes::instance_of(rt, actor).map(|it| rt.executor[&it].owner) {
         Some(owner) if owner != rt.me => Some(owner),
-        _ if is_ownerless && !routes::has_sought(rt, actor) => return,
+        _ if is_ownerless && routes::lender(rt, actor).is_none() && !routes::has_sought(rt, actor) => return,
         _ => routes::lender(rt, actor).or_else(|| routes::node_of(rt, actor).filter(|_| is_ownerless)),
     };
     match next.filter(|next| *next != rt.me && !kill.path.contains(&rt.me)) {

@@ -13,7 +13,7 @@ use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
 use hopstep_protocol::{Failure, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{bequests, exits, heirs, kills, lenders, lives, names, send};
+use super::{bequests, exits, heirs, kills, lives, names, send};
 use crate::agent::DebugAttempt;
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
@@ -95,8 +95,6 @@ pub(super) fn ask_for_mail(
         // This wait never ends, so the instance holds no slot.
         executor::begin_wait(rt, by);
         send(rt, owner, ActorMessage::Started { actor, epoch, concurrency });
-        let given = rt.executor[&by].given_refs().collect();
-        lenders::ask_whose(rt, given);
     }
     let mailbox = rt.actors.mailboxes.entry(actor).or_insert_with(|| {
         let (callers, waiting, delivered, withdrawn, request, answers) = Default::default();
@@ -198,9 +196,21 @@ pub(super) fn take_answer(
         mailbox.unfinished.remove(&call);
         mailbox.answers.push((call, ending, spent));
         // The instance lets go of them now, and the answer may have to wait for a lease.
-        refs.into_iter().for_each(|id| objects::retain(rt, id));
+        refs.iter().for_each(|id| objects::retain(rt, *id));
         rt.actors.changed.insert(actor);
+        if !refs.is_empty()
+            && let Some(caller) = rt.executor.get(&call).filter(|it| !it.given_up).map(|it| it.owner)
+        {
+            owner::give_away(rt, &refs);
+            objects::close_lines(rt, &refs, caller);
+        }
     }
+}
+
+/// A standby has answered, or is lost.
+pub fn send_held_answers(rt: &mut Runtime<impl Host>) {
+    let holding = rt.actors.mailboxes.iter().filter(|(_, mailbox)| !mailbox.answers.is_empty());
+    rt.actors.changed.extend(holding.map(|(actor, _)| actor));
 }
 
 fn refs_in(ending: &Ending) -> Vec<ObjectId> {
@@ -212,17 +222,21 @@ fn refs_in(ending: &Ending) -> Vec<ObjectId> {
 }
 
 /// False if the instance may have been given up elsewhere.
-fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
+fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId, is_last_chance: bool) -> bool {
     let is_in_doubt = heirs::is_in_doubt(rt, actor);
     let mailbox = rt.actors.mailboxes.get_mut(&actor).filter(|_| !is_in_doubt && rt.host.has_lease());
     let Some(mailbox) = mailbox else { return false };
     mailbox.fails_at = None;
-    for (call, ending, spent) in std::mem::take(&mut mailbox.answers) {
+    let mut answers = std::mem::take(&mut mailbox.answers).into_iter();
+    while let Some((call, ending, spent)) = answers.next() {
         let refs = refs_in(&ending);
+        if !refs.is_empty() && !is_last_chance && objects::awaits_standby(rt, &refs) {
+            let held = [(call, ending, spent)].into_iter().chain(answers).collect();
+            rt.actors.mailboxes.entry(actor).and_modify(|mailbox| mailbox.answers = held);
+            rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
+            break;
+        }
         if rt.actors.mailboxes.get_mut(&actor).is_some_and(|mailbox| mailbox.delivered.remove(&call)) {
-            if !refs.is_empty() {
-                owner::give_away(rt, &refs);
-            }
             executor::finish(rt, call, ending, spent);
         }
         objects::release_all(rt, refs);
@@ -261,7 +275,7 @@ pub fn look_again(rt: &mut Runtime<impl Host>) {
 }
 
 pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
-    if !send_answers(rt, actor) {
+    if !send_answers(rt, actor, false) {
         return await_lease(rt, actor);
     }
     let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) else { return };
@@ -327,7 +341,6 @@ pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let payloads = letters.iter().flat_map(|letter| letter.deps.iter().chain([&letter.spec.call.args]));
     let given = Vec::from_iter(payloads.flat_map(|payload| &payload.refs).copied());
     given.iter().for_each(|id| objects::grant(rt, worker, *id));
-    lenders::ask_whose(rt, given);
     let reply = Reply::Actors(Box::new(ActorReply::Mail(letters, withdrawn)));
     rt.host.tell(worker, ToWorker::Reply { request, reply, aside, is_childless: false });
 }
@@ -338,7 +351,7 @@ pub(super) fn close(rt: &mut Runtime<impl Host>, instance: Ticket, verdict: Opti
     if rt.actors.mailboxes.get(&actor).is_none_or(|mailbox| mailbox.instance != instance) {
         return;
     }
-    send_answers(rt, actor);
+    send_answers(rt, actor, true);
     let Some(Mailbox { epoch, can_restart, callers, waiting, delivered, answers, .. }) =
         rt.actors.mailboxes.remove(&actor)
     else {

@@ -23,9 +23,12 @@ use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, 
 
 pub use self::bequests::{keeper_of, note_borrower, note_caller_finished};
 pub use self::exits::note_exited;
+pub use self::lenders::{ask_whose, note_read_by_instance, tell_whose};
 pub use self::listing::list;
 pub use self::lives::{claims_again, is_heritable, loans_in_wills, note_given_up, note_sent};
-pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
+pub use self::mailboxes::{
+    accept_call, calls_in_mailbox, instance_of, is_answering, look_again, send_held_answers,
+};
 pub use self::names::choose_registrar;
 pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route, unsent_calls};
 use self::wills::Then;
@@ -126,6 +129,7 @@ pub fn note_disowned(rt: &mut Runtime<impl Host>, call: &Call) {
 /// Nothing here holds the ref any more.
 #[inline]
 pub fn note_freed(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    crate::objects::forget_line(rt, id);
     if !rt.actors.handles.is_empty() {
         rt.actors.handles.remove(&id.0);
     }
@@ -136,6 +140,9 @@ pub fn note_freed(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// For an attempt that has all its inputs. False if it is to be queued as any task is.
 pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    if rt.executor[&ticket].spec.call.options.actor().is_some() {
+        ask_whose(rt, rt.executor[&ticket].given_refs().collect());
+    }
     match rt.executor[&ticket].spec.call.options.actor() {
         Some(&Part::Method(actor)) => {
             rt.actors.changed.insert(actor);
@@ -187,6 +194,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         }
         ActorMessage::Bequeath { call, keeps_answer } => bequests::take(rt, from, call, keeps_answer),
         ActorMessage::Keeper(object, node) => crate::objects::name_other_owner(rt, object, from, node),
+        ActorMessage::Standby(message) => crate::objects::on_standby_message(rt, from, message),
         ActorMessage::Shut(actor) => routes::note_shut(rt, from, actor),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),

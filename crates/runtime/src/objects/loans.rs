@@ -173,6 +173,10 @@ fn drop_broken_copy(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// Answers `Borrow`, even for a freed ref, which then reads as lost. Loans left with other peers could form a cycle.
 pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
+    // Two nodes that stood in for a lost client have turned to each other.
+    if !rt.me.is_guest() && to != rt.me && rt.objects.table.get(&id).is_some_and(|it| it.owner == to) {
+        lose_owner(rt, id);
+    }
     crate::actors::note_borrower(rt, to, id);
     lend(rt, to, id);
     rt.send(to, Message::Lent(id));

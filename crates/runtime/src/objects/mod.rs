@@ -8,6 +8,7 @@ mod loans;
 mod owner_chain;
 mod pacing;
 mod receipts;
+mod standbys;
 mod table;
 mod titles;
 mod transfer;
@@ -34,6 +35,9 @@ pub use self::owner_chain::{
 };
 pub use self::pacing::{PIECE_BYTES, takes_piece};
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
+pub use self::standbys::{
+    awaits_standby, close_lines, forget_line, is_closed, look_at_standbys, on_standby_message, stands_by_for,
+};
 use self::table::Table;
 pub use self::titles::{
     ask_again_for_titles, give_up_titles, on_title_message, release_secured_results, titles_lost_peer,
@@ -71,6 +75,8 @@ pub struct Objects<A: Records> {
     tries_for_room: FxHashMap<ObjectId, u32>,
     /// How often an object has been given a lost outcome.
     losses: u64,
+    /// The refs whose lines of owners are closed.
+    lines: standbys::Lines,
     copies: copies::Copies,
     paces: pacing::Paces,
     titles: titles::Titles,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId};
 
-use super::{copies, is_lost, loans, receipts, values};
+use super::{copies, is_lost, loans, receipts, standbys, values};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, owner};
 
@@ -28,6 +28,7 @@ pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: O
         rt.objects.table.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_coming));
     loans::lend(rt, later_owner, id);
     if is_kept {
+        standbys::tell_sources(rt, later_owner, id);
         receipts::add_later_owner(rt, later_owner, id);
         // The news of a retry may have been lost with the channel.
         let retried =

@@ -7,7 +7,7 @@ use hopstep_protocol::peer::{Message, TitleMessage};
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 use smallvec::SmallVec;
 
-use super::{Object, Waiter, is_lost, loans, lost, values};
+use super::{Object, Waiter, is_lost, loans, lost, standbys, values};
 use crate::agent::Records;
 use crate::{Host, Runtime, owner};
 
@@ -36,12 +36,17 @@ impl<A: Records> Object<A> {
 pub(super) fn add_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
     // It must get the value as an owner, with the refs inside it returned and not just lent.
     values::stop_waiting(rt, id, Waiter::Borrower(later_owner));
+    let is_only_promised = standbys::is_only_promised_to(rt, id, later_owner);
+    if standbys::is_closed(rt, id) {
+        // An actor may return it any number of times.
+        values::stop_waiting(rt, id, Waiter::LaterOwner(later_owner));
+    }
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     object.has_later_owners = true;
-    if !object.is_readable() && !object.awaits_receipt_from(later_owner) {
+    if !object.is_readable() && !object.awaits_receipt_from(later_owner) && !is_only_promised {
         object.receipts.get_or_insert_default().awaited.push(later_owner);
     }
-    if object.outcome.is_none() {
+    if object.outcome.is_none() || is_only_promised {
         values::wait_for(rt, id, Waiter::LaterOwner(later_owner));
     } else {
         values::send_value(rt, later_owner, id, true);
@@ -95,6 +100,11 @@ pub(super) fn has_other_line(rt: &Runtime<impl Host>, id: ObjectId, next: PeerId
     later_owners.any(|owner| !(*owner == next && next.is_guest() || has_let_go(rt, id, *owner)))
 }
 
+/// Whether any other peer could run the call again.
+pub(super) fn has_line(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    rt.objects.table.contains_key(&id) && has_other_line(rt, id, rt.me)
+}
+
 /// The node that would run the call again if this one were lost.
 pub(super) fn heir_of(rt: &Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
     let mut later_owners = rt.objects.table.get(&id)?.receipts.as_ref()?.awaited.iter().copied();
@@ -132,10 +142,15 @@ pub(super) fn forget_former_owners(rt: &mut Runtime<impl Host>, id: ObjectId) {
 pub(super) fn forget_later_owner(rt: &mut Runtime<impl Host>, former: PeerId, id: ObjectId) {
     if rt.objects.table.get(&id).is_some_and(|it| it.awaits_receipt_from(former)) {
         values::stop_waiting(rt, id, Waiter::LaterOwner(former));
-        let receipts = rt.objects.table.get_mut(&id).and_then(|object| object.receipts.as_mut());
-        receipts.into_iter().for_each(|it| it.awaited.retain(|owner| *owner != former));
-        wake_readers(rt, id);
+        stop_awaiting(rt, former, id);
     }
+}
+
+/// It still gets the value, when any reader would.
+pub(super) fn stop_awaiting(rt: &mut Runtime<impl Host>, former: PeerId, id: ObjectId) {
+    let receipts = rt.objects.table.get_mut(&id).and_then(|object| object.receipts.as_mut());
+    receipts.into_iter().for_each(|it| it.awaited.retain(|owner| *owner != former));
+    wake_readers(rt, id);
 }
 
 pub(super) fn waive_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
@@ -166,13 +181,15 @@ pub(super) fn give_way_to_store(rt: &mut Runtime<impl Host>, id: ObjectId) {
 /// Wakes those waiters that may have an outcome that has just come.
 #[cold]
 pub(super) fn wake_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {
+    standbys::note_resolved(rt, id);
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     if object.is_readable() || object.outcome.as_ref().is_some_and(is_lost) {
         give_receipt(rt, id);
         return values::wake(rt, id, waiters);
     }
     let awaited = object.receipts.as_ref().map(|it| it.awaited.clone()).unwrap_or_default();
-    let (later_owners, readers) = waiters.into_iter().partition(|it| matches!(it, Waiter::LaterOwner(_)));
+    let is_awaited = |it: &Waiter| matches!(it, Waiter::LaterOwner(peer) if awaited.contains(peer));
+    let (later_owners, readers) = waiters.into_iter().partition(is_awaited);
     object.waiters = readers;
     values::wake(rt, id, later_owners);
     awaited.into_iter().for_each(|later_owner| ask_for_receipt(rt, later_owner, id));
@@ -280,5 +297,6 @@ fn drop_unread(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 /// The channel to the later owner was lost, and any question with it.
 pub fn ask_again_for_receipts(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
+    standbys::lose_peer(rt, later_owner);
     awaiting_receipts_from(rt, later_owner).into_iter().for_each(|id| ask_for_receipt(rt, later_owner, id));
 }

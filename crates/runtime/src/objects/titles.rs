@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Message, Provenance, TitleMessage, Transfer, Verdict};
 use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket};
 
-use super::{Object, is_lost, receipts, transfer, values};
+use super::{Object, is_lost, receipts, standbys, transfer, values};
 use crate::executor::refs_in;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
@@ -51,6 +51,8 @@ pub(super) fn want_title(rt: &mut Runtime<impl Host>, id: ObjectId) {
 
 fn ask(rt: &mut Runtime<impl Host>, id: ObjectId, owner: PeerId) {
     rt.objects.titles.wanted.entry(id).or_insert(Wanted { from: None, since: rt.now }).from = Some(owner);
+    // No answer comes if the value has, and the peer that was asked for that may be lost.
+    values::fetch(rt, id, None);
     rt.send(owner, Message::Title(id, TitleMessage::Ask));
 }
 
@@ -103,6 +105,12 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
         return Some(TitleMessage::Refuse);
     }
     let Some(object) = object.filter(|it| it.owner == rt.me) else { return Some(TitleMessage::Unknown) };
+    if standbys::is_closed(rt, id) {
+        return Some(TitleMessage::Grant {
+            transfer: transfer::promise(rt, client, id).into(),
+            may_run: false,
+        });
+    }
     // A saved job's own result is the store's. An actor and its calls have one owner.
     let can_pass = |spec: &Spec| spec.depth > 0 && spec.call.options.actor().is_none();
     let Some(task) = object.task.filter(|it| rt.owner.get(it).is_some_and(|owned| can_pass(&owned.spec)))

@@ -10,7 +10,7 @@ use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRef
 use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use super::{Object, is_lost, loans, receipts, titles, values};
+use super::{Object, is_lost, loans, receipts, standbys, titles, values};
 use crate::agent::Records;
 use crate::{Host, Runtime, agent, blobs, owner};
 
@@ -31,12 +31,37 @@ pub fn transfer_refs(
     outer: Option<ObjectId>,
     outcomes: &[Outcome],
 ) -> Result<Transfer, String> {
+    transfer_with(rt, later_owner, maker, outer, outcomes, &FxHashSet::default())
+}
+
+pub(super) fn transfer_to_standby(
+    rt: &mut Runtime<impl Host>,
+    standby: PeerId,
+    refs: &[ObjectId],
+) -> Result<Transfer, String> {
+    let all = Outcome::Value(Payload { bytes: Default::default(), refs: refs.to_vec() });
+    transfer_with(rt, standby, Some(Ticket::NONE), None, &[all], &refs.iter().copied().collect())
+}
+
+/// A ref whose line is closed is only promised, unless it is among the `appointed`.
+fn transfer_with(
+    rt: &mut Runtime<impl Host>,
+    later_owner: PeerId,
+    maker: Option<Ticket>,
+    outer: Option<ObjectId>,
+    outcomes: &[Outcome],
+    appointed: &FxHashSet<ObjectId>,
+) -> Result<Transfer, String> {
     let mut bytes = outcomes.iter().map(Outcome::size).sum();
     let mut unvisited: Vec<_> = outcomes.iter().flat_map(Outcome::refs).copied().collect();
     let (mut seen, mut made, mut foreign) = (FxHashSet::default(), Vec::new(), Vec::new());
-    let given = OnceCell::new();
+    let (given, mut promised) = (OnceCell::new(), Vec::new());
     while let Some(id) = unvisited.pop() {
         if !seen.insert(id) {
+            continue;
+        }
+        if maker.is_some() && standbys::is_closed(rt, id) && !appointed.contains(&id) {
+            promised.push(id);
             continue;
         }
         let job = maker.and_then(|maker| Some(rt.executor.get(&maker)?.spec.job));
@@ -55,13 +80,14 @@ pub fn transfer_refs(
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
                 && !receipts::has_other_line(rt, id, later_owner)
                 && !given.get_or_init(|| given_to(rt, maker)).contains(&id);
-            // An actor may give one ref to several callers. The first gets the call, and the rest a loan.
+            // With no node to stand by, an actor's own client gets the call, and any later caller a loan.
             let is_an_actors = object.outcome.is_none()
                 && object.maker.is_some_and(|its_maker| crate::actors::is_answering(rt, its_maker, maker))
                 && !receipts::has_other_line(rt, id, later_owner);
             maker.is_some()
                 && object.owner == rt.me
                 && (is_anyones
+                    || appointed.contains(&id)
                     || is_an_actors
                     || is_left_over
                     || object.maker == maker && !receipts::would_fork(rt, id, later_owner, outer))
@@ -93,7 +119,23 @@ pub fn transfer_refs(
         }
     }
     made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
+    promised.into_iter().for_each(|id| add_promised_ref(rt, later_owner, id, &mut transfer));
     Ok(transfer)
+}
+
+pub(super) fn promise(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Transfer {
+    let mut transfer = Transfer::default();
+    add_promised_ref(rt, to, id, &mut transfer);
+    transfer
+}
+
+fn add_promised_ref(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, transfer: &mut Transfer) {
+    let Some(state) = standbys::promise(rt, id) else { return };
+    loans::lend(rt, to, id);
+    if to != rt.me && standbys::is_only_promised_to(rt, id, to) {
+        receipts::add_later_owner(rt, to, id);
+    }
+    push_returned_ref(rt, id, state, transfer);
 }
 
 /// A method's caller may be an actor, which has no retry to repair a ref. So a second loan names the node that would run
@@ -232,6 +274,15 @@ fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: Object
             state
         }
     };
+    push_returned_ref(rt, id, state, transfer);
+}
+
+fn push_returned_ref(
+    rt: &mut Runtime<impl Host>,
+    id: ObjectId,
+    state: ReturnedRefState,
+    transfer: &mut Transfer,
+) {
     let mut returned_ref = ReturnedRef {
         object: id,
         state,
@@ -250,21 +301,33 @@ pub fn accept_transfer(
     maker: Option<Ticket>,
     transfer: Transfer,
 ) {
-    for loan in transfer.loans {
+    for &loan in &transfer.loans {
         loans::borrow(rt, from, loan);
         if rt.me.is_guest() {
             titles::want_title(rt, loan.object);
         }
     }
+    if !transfer.loans.is_empty() && maker.is_some_and(|it| rt.executor.is_instance(it)) {
+        crate::actors::ask_whose(rt, transfer.loans.iter().map(|loan| loan.object).collect());
+    }
     // Returned refs refer to each other, so all must exist before any is filled in.
     let (mut new, mut back) = (transfer.returned_refs, Vec::new());
     new.retain(|ReturnedRef { object, state, .. }| {
+        let is_known = |it: &Object<_>| it.owner == rt.me && !it.is_ownerless;
+        let is_promise = matches!(state, ReturnedRefState::Pending { attempt: standbys::NO_ATTEMPT, .. });
+        if is_promise && rt.objects.table.get(object).is_some_and(is_known) {
+            rt.send(from, Message::Repay(*object));
+            return false;
+        }
         owner::extend_owners(rt, state);
         let old_maker = rt.objects.table.get(object).and_then(|object| object.maker);
         let is_ready = matches!(state, ReturnedRefState::Ready(_));
         let is_news = take_ownership(rt, from, maker, *object, is_ready);
         let contents = if is_news { Vec::new() } else { reassign_contents(rt, *object, old_maker) };
-        if from != rt.me && matches!(state, ReturnedRefState::Pending { line, .. } if line.contains(&rt.me)) {
+        if from != rt.me
+            && !is_promise
+            && matches!(state, ReturnedRefState::Pending { line, .. } if line.contains(&rt.me))
+        {
             back.extend(contents.into_iter().chain([*object]));
         }
         is_news
@@ -273,6 +336,11 @@ pub fn accept_transfer(
         new.iter().take_while(|_| !Records::is_dormant(&rt.agent)).map(|it| it.object).collect();
     for mut returned_ref in new {
         agent::taking_ref(rt, from, &mut returned_ref);
+        // The actor may have kept it.
+        if !rt.me.is_guest() && source.and_then(|it| rt.owner.get(&it)?.spec.call.options.callee()).is_some()
+        {
+            loans::name_other_owner(rt, returned_ref.object, rt.me, from);
+        }
         fill_returned_ref(rt, from, maker, returned_ref.object, returned_ref.state);
     }
     transfer.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
@@ -366,7 +434,13 @@ fn fill_returned_ref(
         } => {
             let task = spec.call.task;
             values::object_or_new(rt, id, rt.me).task = Some(task);
-            let _is_new = owner::inherit_task(rt, from, maker, spec, (attempt, retries_used), left, line);
+            let is_promise = attempt == standbys::NO_ATTEMPT;
+            if is_promise {
+                standbys::note_promised(rt, id, &spec);
+            }
+            // Its loss or end is nothing to the attempt that it has come to.
+            let launcher = maker.filter(|maker| !is_promise && *maker != Ticket::NONE);
+            let _is_new = owner::inherit_task(rt, from, launcher, spec, (attempt, retries_used), left, line);
             #[cfg(feature = "debugger")]
             agent::took_pending_ref(rt, from, id, _is_new, debug);
             owner::hold_end(rt, task, id);

@@ -37,7 +37,8 @@ pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mod
     let task = object.task.unwrap_or(id.0);
     if why == Abort::Abandoned {
         // A client may have joined the line of a ref that a task or a saved job here still has.
-        if object.maker.is_some_and(|maker| !rt.executor.is_working(maker)) {
+        let is_shared = crate::objects::is_closed(rt, id);
+        if object.maker.is_some_and(|maker| !rt.executor.is_working(maker)) && !is_shared {
             abort_task(rt, task, Abort::Abandoned);
         }
         return;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, joins, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, Owner, aborts, joins, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -35,11 +35,21 @@ pub fn inherit_task(
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
     let (state, deadline) = (OwnedState::Inherited(from), Deadline::new(None, left, rt.now));
+    // A ref that is only promised comes with no attempt.
+    let (may_run, attempt) = (attempt > 0, attempt.max(1));
     tasks::own(
         rt,
-        Owned { attempt, retries_used, state, deadline, owners: line, ..Owned::new(spec, launcher) },
+        Owned { attempt, retries_used, may_run, state, deadline, owners: line, ..Owned::new(spec, launcher) },
     );
     true
+}
+
+impl<A: Records> Owner<A> {
+    /// False if that is no news, or if the results are not to come from that peer. The line ends with this one.
+    pub fn replace_owners(&mut self, task: TaskId, from: PeerId, line: Vec<PeerId>) -> bool {
+        let owned = self.tasks.get_mut(&task).filter(|it| it.state == OwnedState::Inherited(from));
+        owned.is_some_and(|owned| std::mem::replace(&mut owned.owners, line) != owned.owners)
+    }
 }
 
 /// A ref that comes back has had more owners meanwhile. They may still need it, and then later owners ask them.
@@ -155,7 +165,11 @@ pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker:
         return false;
     };
     let (task, results) = (owned.spec.call.task, owned.results_and_end());
-    owned.owners.retain(|owner| *owner != maker);
+    // Its owner may have abandoned it.
+    if rt.owner[&task].results_and_end().any(|id| objects::stands_by_for(rt, id, maker)) {
+        return false;
+    }
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.owners.retain(|owner| *owner != maker));
     if asks_earlier_owner(rt, task) {
         return true;
     }

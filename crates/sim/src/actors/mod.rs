@@ -11,6 +11,7 @@ mod rules;
 mod things;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest, Life, Name, Part, Sought};
@@ -52,6 +53,8 @@ struct Client {
     mint: Mint,
     handles: Vec<TaskId>,
     refs: Vec<ObjectId>,
+    /// As in Python, a detached actor's maker uses only the handle that it finds.
+    unused: Vec<TaskId>,
 }
 
 struct World {
@@ -67,6 +70,7 @@ struct World {
     unanswered: BTreeSet<(PeerId, PeerId)>,
     names: usize,
     most_faults: usize,
+    may_strike: bool,
     has_session: bool,
     rules: Rules,
     tracing: bool,
@@ -86,11 +90,16 @@ impl World {
             let slots = if me.is_guest() { 0 } else { 2 };
             let settings = Settings { me, name: me.to_string(), slots, user: identity().user, seed };
             let mut runtime = Runtime::new(settings, SimHost::new(me, GATEWAY));
+            runtime
+                .host
+                .routes
+                .extend(CLIENTS.map(|client| (client, GATEWAY)).into_iter().filter(|_| seed >= FIRST_RICH));
             NODES.into_iter().for_each(|node| runtime.on_member(&member(node, true)));
             (me, runtime)
         };
         let client = |me| {
-            (me, Client { mint: Mint::new(me, WorkerId::CLIENT), handles: Vec::new(), refs: Vec::new() })
+            let (handles, refs, unused) = Default::default();
+            (me, Client { mint: Mint::new(me, WorkerId::CLIENT), handles, refs, unused })
         };
         let (peers, clients) =
             (NODES.into_iter().chain(CLIENTS).map(runtime).collect(), CLIENTS.map(client).into());
@@ -108,6 +117,7 @@ impl World {
             unanswered,
             names,
             most_faults: if is_rich { [0, 1, 1, 1, 3][seed as usize % 5] } else { usize::MAX },
+            may_strike: true,
             has_session: !is_rich || seed.is_multiple_of(7),
             rules,
             tracing,
@@ -153,6 +163,7 @@ impl World {
             if let Message::Done { task, verdict, .. } = &message {
                 self.rules.note_verdict(*task, verdict);
             }
+            self.rules.note_sent(runtime, to, &message);
             self.channels.entry((me, to)).or_default().push_back(message);
         }
     }
@@ -199,6 +210,7 @@ impl World {
             Move::Deliver(from, to) => {
                 let message = self.channels.entry((from, to)).or_default().pop_front().expect("it has one");
                 trace!(self, "{from} -> {to}: {message:?}");
+                self.peers.get(&to).into_iter().for_each(|it| self.rules.note_received(it, from, &message));
                 match to {
                     SESSION => self.answer_as_session(from, message),
                     _ if !self.peers.contains_key(&to) => _ = self.unanswered.insert((from, to)),
@@ -276,8 +288,7 @@ impl World {
         let (is_marked, depth) =
             (me == CLIENTS[0] && self.has_session, if things.are_rich && rank > 0 { 3 } else { 0 });
         match &part {
-            // As in Python, its maker has the handle only once it is found.
-            Some(Part::Life(life)) if life.is_detached && things.are_rich => {}
+            Some(Part::Life(life)) if life.is_detached && things.are_rich => client.unused.push(call.task),
             Some(Part::Life(_)) => client.handles.push(call.task),
             _ => client.refs.push(call.task.result(0)),
         }
@@ -343,6 +354,8 @@ impl World {
         trace!(self, "{client} is killed");
         self.rules.things.note_fault(vec![client]);
         self.rules.count("killed clients");
+        // Its `kill` may not have returned.
+        self.rules.detached.retain(|actor, _| !self.rules.killed.contains(actor));
         self.clients.remove(&client);
         self.peers.remove(&client);
         self.channels.retain(|&(from, to), _| from != client && to != client);
@@ -353,8 +366,8 @@ impl World {
         let node = NODES[self.rng.random_range(0..NODES.len())];
         let other = NODES.into_iter().chain(CLIENTS).filter(|it| *it != node);
         let is_rich = self.rules.things.are_rich;
-        match self.rng.random_range(0..if is_rich { 6 } else { 3 }) {
-            _ if self.rules.things.faults() >= self.most_faults || is_rich && self.names < 2 => {}
+        match self.rng.random_range(0..if is_rich { 7 } else { 3 }) {
+            _ if self.rules.things.faults() >= self.most_faults || !self.may_strike => {}
             5 if self.clients.len() > 1 => self.kill_client(CLIENTS[1]),
             0 | 3 | 4 if node != GATEWAY && self.peers[&node].host.has_lease => {
                 trace!(self, "{node} is evicted");
@@ -362,6 +375,15 @@ impl World {
                 self.turn(node, |runtime| runtime.host.has_lease = false);
                 self.unheard.extend(other.map(|peer| (peer, node)));
                 self.rules.count("evictions");
+            }
+            6 if node != GATEWAY && self.peers[&node].host.has_lease => {
+                trace!(self, "{node} drains");
+                self.rules.things.note_fault(vec![node]);
+                let draining = Member { slots: 0, slots_before_drain: 2, ..member(node, true) };
+                NODES
+                    .into_iter()
+                    .chain(CLIENTS)
+                    .for_each(|peer| self.turn(peer, |it| it.on_member(&draining)));
             }
             1 => {
                 let other = other.choose(&mut self.rng).expect("there are others");
@@ -412,6 +434,10 @@ impl World {
             self.come_to_rest();
             for (peer, .., id) in self.held().into_iter().filter(|it| held.contains(it)).collect::<Vec<_>>() {
                 let objects = &self.peers[&peer].objects;
+                // A later loan has made a lost ref pending again.
+                if objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.waiters.is_empty()) {
+                    continue;
+                }
                 let outcome = objects.outcome(id).filter(|_| !objects.is_pending(id));
                 let has_value = self.rules.things.check(peer, id, outcome);
                 self.rules.count(if has_value { "refs with values" } else { "refs with errors" });
@@ -419,10 +445,36 @@ impl World {
         }
     }
 
+    /// Every actor exits, and the clients drop all that they hold.
+    fn check_leaks(&mut self) {
+        let instances =
+            self.processes.iter().filter_map(|(&(node, id), it)| Some((node, id, it.instance()?)));
+        for (node, id, by) in Vec::from_iter(instances) {
+            let exit = ActorRequest::Exit { by, why: String::new(), is_crash: false };
+            self.turn(node, |runtime| runtime.on_worker(id, FromWorker::Actors(exit.into())));
+        }
+        for me in Vec::from_iter(self.clients.keys().copied()) {
+            let Client { handles, refs, unused, .. } = &self.clients[&me];
+            let held = handles.iter().chain(unused).map(|actor| actor.result(0)).chain(refs.iter().copied());
+            Vec::from_iter(held).into_iter().for_each(|id| self.says(me, FromWorker::Release(id)));
+        }
+        (0..2).for_each(|_| self.come_to_rest());
+        for (peer, runtime) in self.peers.iter().filter(|(_, it)| it.host.has_lease) {
+            let left = Vec::from_iter(runtime.objects.iter().map(|(id, _)| id));
+            assert!(left.is_empty() && runtime.owner.is_empty(), "nothing leaks, but {peer} has {left:?}");
+        }
+    }
+
     fn run(mut self) -> Counts {
-        let haste = [4, 20, 100][self.rng.random_range(0..3)];
-        for _ in 0..self.rng.random_range(8..48) {
+        let haste =
+            [4, 20, 100][self.rng.random_range(0..3)] * if self.rules.things.are_rich { 4 } else { 1 };
+        for left in (0..self.rng.random_range(8..48)).rev() {
+            // A late fault finds more to lose.
+            self.may_strike = !self.rules.things.are_rich || left < 12;
             self.act();
+            if self.rules.things.are_rich && left < 4 {
+                self.strike();
+            }
             (0..self.rng.random_range(0..haste)).all(|_| self.step());
         }
         self.check_calls(false);
@@ -433,23 +485,30 @@ impl World {
         }
         let nodes = NODES.iter().map(|node| &self.peers[node]).filter(|node| node.host.has_lease);
         self.rules.check_detached(&Vec::from_iter(nodes));
+        if self.rules.things.are_rich {
+            self.check_leaks();
+        }
         self.rules.counts
     }
 }
 
-fn run_seeds(seeds: impl IntoIterator<Item = u64>, tried: &[&str]) {
-    let (mut counts, mut broken) = (Counts::new(), Vec::new());
-    for seed in seeds {
-        match std::panic::catch_unwind(|| World::new(seed, false).run()) {
-            Ok(more) => more.into_iter().for_each(|(what, n)| *counts.entry(what).or_default() += n),
-            Err(_) => {
-                println!("that was seed {seed}, which `one_seed` shows");
-                broken.push(seed)
+fn run_seeds(seeds: impl Iterator<Item = u64> + Send, tried: &[&str]) {
+    let (seeds, report) = (Mutex::new(seeds), Mutex::new((Counts::new(), Vec::new())));
+    let work = || {
+        while let Some(seed) = { seeds.lock().expect("no holder panics").next() } {
+            let outcome = std::panic::catch_unwind(|| World::new(seed, false).run());
+            let (counts, broken) = &mut *report.lock().expect("no holder panics");
+            match outcome {
+                Ok(more) => more.into_iter().for_each(|(what, n)| *counts.entry(what).or_default() += n),
+                Err(_) => broken.push(seed),
             }
         }
-    }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    let (counts, broken) = report.into_inner().expect("no holder panics");
     println!("{counts:?}");
-    assert!(broken.is_empty(), "these seeds broke a rule: {broken:?}");
+    assert!(broken.is_empty(), "these seeds broke a rule, and `one_seed` shows how: {broken:?}");
     for what in tried {
         assert!(counts.get(what) > Some(&50), "too few {what} for the rules to have been tried");
     }

@@ -1,6 +1,7 @@
 //! A worker that runs an actor or a task. Marked code may pause anywhere, and stays so until it is told to move.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest, Letter};
 use hopstep_protocol::debug::{FromTracer, OfferDebug, Paused, Reason, StopId, ToTracer};
@@ -36,6 +37,7 @@ enum Line {
     MayPause(Option<Ticket>),
     Get(Vec<ObjectId>),
     Act(TaskId),
+    Sleep(Duration),
     Answer(Ticket, TaskId),
     Fetch,
     Return,
@@ -51,7 +53,9 @@ fn body(spec: &Spec, rules: &Rules, rng: &mut SmallRng) -> Vec<Line> {
     };
     let acts = match own.kind {
         _ if !things.are_rich => 0,
-        Kind::Task if own.depth_left == 0 => rng.random_range(0..150),
+        Kind::Task if own.depth_left == 0 && rng.random_bool(0.7) => {
+            return vec![Line::Sleep(Duration::from_millis(1 << rng.random_range(0..10)))];
+        }
         _ => rng.random_range(0..4),
     };
     let given = Line::Get(spec.call.args.refs.iter().copied().filter(may_read).collect());
@@ -188,6 +192,11 @@ impl Process {
             Line::Get(objects) if !objects.is_empty() => {
                 self.reading = objects.first().copied();
                 FromWorker::Get(Waiting { by, request, objects, timeout: None, aside: false, marking: false })
+            }
+            Line::Sleep(time) => {
+                let (objects, timeout) = (Vec::new(), Some(time));
+                let waiting = Waiting { by, request, objects, timeout, aside: false, marking: false };
+                FromWorker::Wait { waiting, count: 0 }
             }
             Line::MayPause(_) | Line::Get(_) => return,
             Line::Answer(call, _) => {

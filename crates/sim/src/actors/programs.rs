@@ -99,7 +99,10 @@ impl Run<'_> {
     /// It names the attempt that made it, and may hold a ref.
     pub fn result(&mut self, attempt: u32) -> Payload {
         let returns_ref = self.own().depth_left > 0 && self.rng.random_bool(0.8);
-        let inner = returns_ref.then(|| self.pick(|_| true)).flatten();
+        // The latest task is the likeliest to be pending.
+        let latest = self.held.iter().copied().rfind(|id| self.rules.things[&id.0].kind == Kind::Task);
+        let inner = latest.filter(|_| self.rng.random_bool(0.6)).or_else(|| self.pick(|_| true));
+        let inner = inner.filter(|id| returns_ref && self.own().may_hold(&self.rules.things[&id.0]));
         self.rules.things.value(attempt, inner)
     }
 }

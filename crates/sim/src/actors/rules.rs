@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::actors::ActorMessage;
+use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::{Call, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
@@ -67,6 +68,40 @@ impl Rules {
                 Some(self.epochs[&made.actor]),
                 "no instance answers once a later one has begun"
             );
+        }
+    }
+
+    /// A ref is lost with an owner that has lent it to a call. So it is with a node that stands in for a client, within
+    /// the round trip in which an actor asks whose it is.
+    pub fn note_sent(&mut self, sender: &Runtime<SimHost>, to: PeerId, message: &Message) {
+        // Open bug: a client can borrow another client's ref only through one node.
+        if let Message::Done { transfer, .. } | Message::Value { transfer, .. } = message {
+            let is_anothers =
+                |id: &_| sender.objects.get(id).is_some_and(|it| it.owner.is_guest() && it.owner != to);
+            let passed = transfer.lent().filter(|id| to.is_guest() && is_anothers(id));
+            passed.for_each(|id| self.things.note_need(id, sender.me, true));
+        }
+        let loans = match message {
+            Message::Run(run) => &run.loans[..],
+            Message::Value { transfer, .. } => &transfer.loans,
+            Message::Actors(message) if let ActorMessage::Whose(refs) = &**message => {
+                return refs.iter().for_each(|id| self.things.note_need(*id, to, true));
+            }
+            _ => &[],
+        };
+        for loan in
+            loans.iter().filter(|it| sender.objects.get(&it.object).is_some_and(|it| it.owner == sender.me))
+        {
+            self.things.note_need(loan.object, sender.me, true);
+        }
+    }
+
+    pub fn note_received(&mut self, receiver: &Runtime<SimHost>, from: PeerId, message: &Message) {
+        if let Message::Actors(message) = message
+            && let ActorMessage::IsClients { object, .. } = **message
+            && !receiver.peers.is_gone(from)
+        {
+            self.things.note_need(object, from, false);
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Thing {
     pub rank: usize,
     /// How many levels it may launch.
     pub depth_left: u32,
+    /// How many were made before it.
+    age: usize,
     owner: PeerId,
     parent: Option<TaskId>,
     has_retries: bool,
@@ -27,6 +29,7 @@ pub struct Thing {
     inputs: BTreeSet<TaskId>,
     /// It has been in a call's arguments, which only lends it.
     is_lent: bool,
+    needs: Vec<PeerId>,
     /// The node of each run.
     runs: Vec<PeerId>,
     value: Option<Payload>,
@@ -34,8 +37,26 @@ pub struct Thing {
 
 impl Thing {
     pub fn new(kind: Kind, owner: PeerId, rank: usize, depth_left: u32) -> Self {
-        let (parent, has_retries, inputs, is_lent, runs, value) = Default::default();
-        Self { kind, rank, depth_left, owner, parent, has_retries, inputs, is_lent, runs, value }
+        let (parent, has_retries, inputs, is_lent, needs, runs, value) = Default::default();
+        Self {
+            kind,
+            rank,
+            depth_left,
+            age: 0,
+            owner,
+            parent,
+            has_retries,
+            inputs,
+            is_lent,
+            needs,
+            runs,
+            value,
+        }
+    }
+
+    /// Values that held each other would never be freed.
+    pub fn may_hold(&self, other: &Self) -> bool {
+        other.kind == Kind::Actor || (other.depth_left, other.age) < (self.depth_left, self.age)
     }
 
     pub fn needs_nothing(&self) -> bool {
@@ -64,7 +85,7 @@ impl std::ops::Index<&TaskId> for Things {
 
 impl Things {
     pub fn add(&mut self, id: TaskId, thing: Thing) {
-        self.all.insert(id, thing);
+        self.all.insert(id, Thing { age: self.all.len(), ..thing });
     }
 
     fn get_mut(&mut self, id: TaskId) -> &mut Thing {
@@ -101,6 +122,14 @@ impl Things {
         self.get_mut(reader).inputs.insert(id.0);
     }
 
+    /// A peer that has become the ref's owner lends it, or a node is asked whose it is and has yet to say.
+    pub fn note_need(&mut self, id: ObjectId, peer: PeerId, is_on: bool) {
+        let needs = &mut self.get_mut(id.0).needs;
+        let index = needs.iter().position(|it| *it == peer).filter(|_| !is_on);
+        index.into_iter().for_each(|index| _ = needs.remove(index));
+        needs.extend(is_on.then_some(peer));
+    }
+
     pub fn note_fault(&mut self, struck: Vec<PeerId>) {
         self.faults.push(struck);
     }
@@ -129,12 +158,6 @@ impl Things {
         self.faults.iter().flatten().any(|it| *it == peer)
     }
 
-    /// Whether it is an actor, or is made below one.
-    fn is_an_actors(&self, id: TaskId) -> bool {
-        let thing = &self.all[&id];
-        matches!(thing.kind, Kind::Actor | Kind::Call) || thing.parent.is_some_and(|it| self.is_an_actors(it))
-    }
-
     fn may_fail(&self, id: TaskId, seen: &mut BTreeSet<TaskId>) -> bool {
         let thing = &self.all[&id];
         if !seen.insert(id) {
@@ -145,9 +168,10 @@ impl Things {
         let needs_owner = matches!(thing.kind, Kind::Actor | Kind::Call) || thing.is_lent;
         self.faults.len() > 1
             || self.killed.contains(&id)
-            || !self.faults.is_empty() && (self.is_an_actors(id) || thing.is_lent || has_no_retry && thing.runs.is_empty())
+            || !self.faults.is_empty() && (has_no_retry && thing.kind != Kind::Put && thing.runs.is_empty())
             || has_no_retry && thing.runs.iter().any(|node| self.is_struck(*node))
             || needs_owner && self.is_struck(thing.owner)
+            || thing.needs.iter().any(|peer| self.is_struck(*peer))
             || thing.owner.is_guest() && self.is_struck(thing.owner)
             || thing.inputs.iter().any(|input| self.may_fail(*input, seen))
             // An actor ends with its maker, and so does a task that was only lent.
