@@ -226,6 +226,10 @@ def test_an_actor_keeps_a_ref_without_the_node_that_passed_it_on(make_cluster, t
     keeper, maker = (Ledger.options(node="n0").remote(), Ledger.options(node="n1").remote())
     own = [hopstep.remote(price).options(node="n0").remote(tmp_path)]
 
+    def await_and_keep(ledger, refs):
+        hopstep.wait(refs, timeout=0.1)
+        ledger.add(refs)
+
     @hopstep.remote(node="n2")
     def pass_on():
         if origin == "an actor's":
@@ -234,8 +238,7 @@ def test_an_actor_keeps_a_ref_without_the_node_that_passed_it_on(make_cluster, t
         elif origin == "a client's, in a value":
             get(keeper.__ray_call__.remote(lambda it, box: it.add(get(box[0])), [hopstep.put(own)]))
         else:
-            keep = lambda it, refs: (hopstep.wait(refs, timeout=0.1), it.add(refs))
-            get(keeper.__ray_call__.remote(keep, own))
+            get(keeper.__ray_call__.remote(await_and_keep, own))
         get(keeper.where.remote())
 
     get(pass_on.remote())
