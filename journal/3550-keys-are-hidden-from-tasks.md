@@ -29,7 +29,11 @@ A helper that shares the node's table of descriptors would have needed no reques
 
 ## What it costs
 
-Other users' work has fork servers of its own. Its first task on a node waits for one to start, and its libraries are loaded apart from the operator's. A worker cannot see which files a client on its machine has open, as was already so for a client of another Unix user.
+Other users' work has fork servers of its own. Its first task on a node waits for one to start, and its libraries are loaded apart from the operator's.
+
+## A wrong guess
+
+A worker also reads its client's `/proc`, to learn whether that is alive on this machine and which files it has open. I took that for a small loss. Then 344 tests ran with the keys hidden from everyone, and one lost a task's file: a worker's clean-up no longer waited for the client. The node now answers that question too. The only other failure was a task that opens a file through its client's `/proc`, which is as meant.
 
 ## What is left
 

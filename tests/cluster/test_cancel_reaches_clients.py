@@ -14,9 +14,10 @@ import hopstep
 from hopstep.exceptions import RefusedError, TaskCancelledError
 from support import PATIENCE, environment, eventually, run_hopstep, suspend
 from support.by_hand import NodesByHand
-from support.machines import Machines
+from support.delayed import delayed
+from support.machines import Machines, connected
 from support.relayed import RelayedNodes
-from traces import lines, note
+from traces import lines, note, until
 
 PURGE = """
     import os, sys, time, hopstep
@@ -185,6 +186,67 @@ def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
     assert again.returncode == 1 and ("answer from n2" in again.stderr) == is_in_doubt, again
     sweep = run_hopstep("cancel", "--user=operator", cluster=cluster, check=False)
     assert ("answer from n2" in sweep.stdout + sweep.stderr) == is_in_doubt, sweep
+
+
+def test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes(tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def hop(count):
+        note(tmp_path / "hops")
+        return hop.options(node=f"n{count % 3}").remote(count + 1)
+
+    def is_at_rest():
+        before = len(lines(tmp_path / "hops"))
+        for name in machines.names:
+            hopstep.get(hopstep.remote(node=name)(time.sleep).remote(0.3), timeout=PATIENCE)
+        return len(lines(tmp_path / "hops")) == before
+
+    with (
+        contextlib.closing(Machines(tmp_path, 3)) as machines,
+        delayed(machines.addresses, 0.025) as slow,
+    ):
+        for name in machines.names:
+            machines.start(
+                name, options=(f"--advertise={slow[name]}", *["--found"] * (name == "n0"))
+            )
+        machines.settle()
+        with connected(machines.file):
+            job = hopstep.submit(lambda: [hop.remote(count) for count in range(20)]).id
+        eventually(lambda: len(lines(tmp_path / "hops")) > 200, PATIENCE)
+        run_hopstep("cancel", "--user=operator", cluster=machines.file)
+        with connected(machines.file):
+            with pytest.raises(TaskCancelledError):
+                hopstep.job(job).result(PATIENCE)
+            eventually(is_at_rest, PATIENCE, "the job's tasks to end")
+
+
+def test_a_job_that_begins_during_a_users_cancel_is_left_whole(
+    make_cluster, write_script, tmp_path
+):
+    @hopstep.remote(num_cpus=0)
+    def book():
+        until((tmp_path / "go").exists, 600)
+        return "booked"
+
+    cluster = make_cluster(node="n0")
+    earlier = hopstep.submit(time.sleep, 600).id
+    hopstep.shutdown()
+    words = [sys.executable, write_script(PURGE), tmp_path / "runs"]
+    with subprocess.Popen(words, env=environment(cluster)) as frozen, ThreadPoolExecutor() as pool:
+        try:
+            eventually(lambda: lines(tmp_path / "runs"), PATIENCE)
+            suspend(frozen)
+            cancel = pool.submit(
+                run_hopstep, "cancel", "--user=operator", cluster=cluster, check=False
+            )
+            with connected(cluster.file), pytest.raises(TaskCancelledError):
+                hopstep.job(earlier).result(PATIENCE)
+            hopstep.init(cluster.file)
+            job = hopstep.submit(lambda: [book.remote()])
+            cancel.result()
+            note(tmp_path / "go")
+            assert hopstep.get(job.result(PATIENCE)) == ["booked"]
+        finally:
+            frozen.kill()
 
 
 def test_a_cancel_names_a_frozen_node_though_the_tasks_owner_has_died(make_cluster, tmp_path):

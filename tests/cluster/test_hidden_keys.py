@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 import hopstep
-from support import PATIENCE, run_hopstep
+from support import PATIENCE, run_hopstep, run_script
 from support.machines import Machines
 
 KEYS = ["authority.pem", "node.pem", "operator.pem"]
@@ -86,6 +86,33 @@ def test_an_engineers_task_has_its_large_values_and_its_files(node, tmp_path):
         assert hopstep.get(keep.remote(hopstep.put(first), [hopstep.put(second)])) == first[::-1]
     assert (tmp_path / "kept").read_bytes() == first + second
     assert (tmp_path / "kept").stat().st_uid == os.geteuid()
+
+
+PARTS = """
+import atexit, os, shutil
+PATH = os.environ["PARTS"]
+os.makedirs(PATH, exist_ok=True)
+atexit.register(shutil.rmtree, PATH, ignore_errors=True)
+def make():
+    with open(PATH + "/part", "w") as it:
+        it.write("a")
+    return os.getpid()
+"""
+MAKES_A_PART = """
+import os, time, hopstep, parts
+worker = hopstep.get(hopstep.remote(parts.make).options(max_calls=1).remote())
+while os.path.exists(f"/proc/{worker}"):
+    time.sleep(0.01)
+print(os.listdir(parts.PATH))
+"""
+
+
+def test_a_workers_clean_up_still_waits_for_an_engineers_client(tmp_path, write_script):
+    write_script(PARTS, "parts.py")
+    with started(tmp_path, ()) as (_, ada):
+        env = {"PARTS": str(tmp_path / "made")}
+        done = run_script(write_script(MAKES_A_PART), cluster=ada, env=env)
+    assert done.stdout == "['part']\n"
 
 
 def test_both_hold_after_an_eviction(tmp_path):

@@ -3,12 +3,15 @@
 import json
 import shutil
 import subprocess
+import time
 
 import pytest
 
-from support import run_hopstep
-from support.machines import TOKEN, snapshot_now
-from support.witnessed import AWAY, assert_refused, wait_of
+import hopstep
+from hopstep.exceptions import RefusedError
+from support import PATIENCE, run_hopstep
+from support.machines import TOKEN, connected, snapshot_now
+from support.witnessed import AWAY, REFUSED, assert_refused, wait_of
 
 
 @pytest.fixture
@@ -132,3 +135,19 @@ def test_a_leader_whose_mount_is_read_only_hands_on(make, tmp_path):
     enter = "nsenter", "--mount", f"--target={machines.pids()[machines.leader()]}"
     subprocess.run([*enter, "mount", "-o", "remount,bind,ro", witness], check=True)
     assert machines.order("paid") == first
+
+
+def test_a_cancel_that_cannot_be_saved_raises(make, tmp_path):
+    machines, witness = make(1), tmp_path / "witness"
+    machines.found()
+    machines.order("first")
+    shutil.copytree(witness, tmp_path / "old")
+    with connected(machines.file):
+        for _ in range(4):
+            hopstep.submit(abs, 1).result(PATIENCE)
+        job = hopstep.submit(time.sleep, 600)
+        witness.rename(tmp_path / "right")
+        (tmp_path / "old").rename(witness)
+        wait_of(machines, REFUSED)
+        with pytest.raises(RefusedError, match="its cancellation is not saved"):
+            job.cancel()

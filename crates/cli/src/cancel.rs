@@ -56,7 +56,7 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
                  node that has started since would run the job again"
             )),
             Cancellation::InDoubt { why, had_tasks: true } => problems.push(format!("{why}. Its other tasks are cancelled")),
-            Cancellation::Forbidden(why) | Cancellation::InDoubt { why, .. } => problems.push(why),
+            Cancellation::Forbidden(why) | Cancellation::NotSaved(why) | Cancellation::InDoubt { why, .. } => problems.push(why),
         }
     }
     ensure!(problems.is_empty(), problems.join("\n"));

@@ -34,6 +34,8 @@ pub enum Cancellation {
         is_stored: bool,
         had_tasks: bool,
     },
+    /// Its tasks are ended, but the store is refused, so it may run again.
+    NotSaved(String),
     /// Why not.
     Forbidden(String),
 }
@@ -355,6 +357,10 @@ pub trait Surveyor {
         let order =
             Question::StoreCancel { id: rand::random(), target: Target::Job(job), given_ms: u64::MAX };
         let is_stored = is_client_silent && self.ask_gateway(order)?.is_some();
+        if let Some(why) = refusal.filter(|_| found) {
+            let why = format!("the tasks of job {job} are ended, but its cancellation is not saved: {why}");
+            return Ok(Cancellation::NotSaved(why));
+        }
         if silent_nodes.is_empty() {
             silent_nodes = silent_executors(&all_responses);
         }
@@ -365,10 +371,6 @@ pub trait Surveyor {
             let why =
                 format!("no answer from {}, so tasks of job {job} may run on there", silent_nodes.join(", "));
             return Ok(Cancellation::InDoubt { why, had_tasks: found && !was_too_late });
-        }
-        if let Some(why) = refusal.filter(|_| found) {
-            let why = format!("the tasks of job {job} are ended, but its cancellation is not saved: {why}");
-            return Ok(Cancellation::InDoubt { why, had_tasks: true });
         }
         if is_client_silent {
             return Ok(Cancellation::ClientIsSilent { is_stored, had_tasks: found });

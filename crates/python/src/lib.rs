@@ -123,7 +123,7 @@ mod _core {
         files::{
             BeforeImport, database_of,
             drivers::{replace_method, statement_of},
-            fence::{Fence, is_fenced, remove_later, unfenced},
+            fence::{Fence, is_fenced, is_written_by, remove_later, unfenced},
             folders::{arrival_ns, files_below},
             guard_shelves, move_file,
             news::{has_new_data, may_reach_new_data, note_imported_data},

@@ -99,6 +99,7 @@ pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
             Ok(asker.await_result(job, Duration::from_secs(1))? == Some(Ok(true)))
         }
         Cancellation::Forbidden(why) => Err(PyPermissionError::new_err(why)),
+        Cancellation::NotSaved(why) => Err(errors::RefusedError::new_err(why)),
         Cancellation::ClientIsSilent { had_tasks, .. } => Ok(had_tasks),
         Cancellation::InDoubt { had_tasks: true, .. } => Ok(true),
         Cancellation::InDoubt { why, .. } => Err(PyConnectionError::new_err(why)),

@@ -41,7 +41,7 @@ pub use frames::RingError;
 pub use given::{GIVEN_VARIABLE, decode_given, encode_given};
 pub use heap::{share_heaps, trim_heap};
 pub use hiding::{hide_from, is_hiding_refused};
-pub use lending::lend_values;
+pub use lending::{is_written_by, lend_values};
 pub use node_end::{NodeEnd, WorkerView};
 pub use seats::{Seat, Seated, Seats, monotonic};
 pub use spill::Spilled;

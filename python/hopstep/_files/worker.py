@@ -159,13 +159,7 @@ def _is_open_in_client(file: str) -> bool:
     """For writing. It may have opened it only after the launch."""
     if not (_written.pid and _written.host == os.uname().nodename and os.path.isfile(file)):
         return False
-    path = os.path.realpath(file)
-    with contextlib.suppress(OSError):
-        for link in list(os.scandir(f"/proc/{_written.pid}/fd")):
-            with contextlib.suppress(OSError):
-                if os.readlink(link) == path and os.lstat(link).st_mode & stat.S_IWUSR:
-                    return True
-    return False
+    return bool(_core.is_written_by(_written.pid, os.path.realpath(file)))
 
 
 def _repeater(path: str) -> Literal["import", "set-up"] | None:
@@ -383,7 +377,8 @@ def _is_on_clients_disk(path: str) -> bool:
 
 
 def _is_beside_client() -> bool:
-    return _written.host == os.uname().nodename and os.path.exists(f"/proc/{_written.pid}/cwd")
+    is_here = _written.host == os.uname().nodename
+    return is_here and _core.is_written_by(_written.pid, "/") is not None
 
 
 def _check_departure(path: str) -> None:

@@ -361,9 +361,11 @@ impl Jobs<'_> {
     fn mark(&mut self, job: JobId, marker: Option<Bytes>) -> Fallible<Effect> {
         if let Some((key, Pending { mut packed, takeovers, .. })) = find_pending(self.rows, job)? {
             BEGAN.remove(self.rows, job_key(job))?;
-            packed.job.marker = marker;
-            self.tally.used_bytes -= BODIES.remove(self.rows, key)?;
-            self.tally.used_bytes += BODIES.put(self.rows, key, &Body { packed, takeovers })?;
+            // A join only drops the start, for which a full disk has room.
+            if std::mem::replace(&mut packed.job.marker, marker) != packed.job.marker {
+                self.tally.used_bytes -= BODIES.remove(self.rows, key)?;
+                self.tally.used_bytes += BODIES.put(self.rows, key, &Body { packed, takeovers })?;
+            }
         }
         Ok(Effect::Nothing)
     }

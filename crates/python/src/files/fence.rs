@@ -80,6 +80,12 @@ pub fn remove_later(client: i32, path: PathBuf) -> bool {
     !is_confined() && hopstep_fence::remove_later(&ADDRESS, client, bytes_of(path)).unwrap_or(false)
 }
 
+/// `None` if the process `client` has ended, or is closed to the node.
+#[pyfunction]
+pub fn is_written_by(client: i32, path: PathBuf) -> Option<bool> {
+    hopstep_ring::is_written_by(client, &path).ok()
+}
+
 /// Runs one of the guards in Python.
 pub fn aside<T>(guard: impl FnOnce() -> T) -> T {
     let was_paused = IS_AFTER_GUARDS.get().then(|| set_paused(true));

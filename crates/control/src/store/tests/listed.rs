@@ -156,3 +156,16 @@ fn a_key_that_all_users_shared_follows_a_retry_for_its_own_user() {
     assert!(!bench.submit(shared.for_user("ada"), "ada", None));
     assert!(bench.submit(shared.for_user("bob"), "bob", None));
 }
+
+#[tokio::test]
+async fn only_a_new_marker_writes_a_jobs_arguments_again() {
+    let (mut bench, job) = (Bench::new(), JobId::saved(&[0]));
+    let mut large = packed(job, "ada");
+    large.job.call.args.bytes = vec![1; 100_000].into();
+    assert!(bench.is_stored(Request::Submit(large, Naming::default())));
+    bench.tables().await;
+    bench.is_stored(Request::Mark(job, None));
+    assert!(bench.machine.unwritten_bytes() < 10_000);
+    bench.is_stored(Request::Mark(job, Some("marker".into())));
+    assert!(bench.machine.unwritten_bytes() > 100_000);
+}
