@@ -90,7 +90,7 @@ def test_an_engineers_task_has_its_large_values_and_its_files(node, tmp_path):
 
 PARTS = """
 import atexit, os, shutil
-PATH = os.environ["PARTS"]
+PATH = {!r}
 os.makedirs(PATH, exist_ok=True)
 atexit.register(shutil.rmtree, PATH, ignore_errors=True)
 def make():
@@ -108,10 +108,9 @@ print(os.listdir(parts.PATH))
 
 
 def test_a_workers_clean_up_still_waits_for_an_engineers_client(tmp_path, write_script):
-    write_script(PARTS, "parts.py")
+    write_script(PARTS.format(str(tmp_path / "made")), "parts.py")
     with started(tmp_path, ()) as (_, ada):
-        env = {"PARTS": str(tmp_path / "made")}
-        done = run_script(write_script(MAKES_A_PART), cluster=ada, env=env)
+        done = run_script(write_script(MAKES_A_PART), cluster=ada)
     assert done.stdout == "['part']\n"
 
 

@@ -195,6 +195,50 @@ def test_the_wait_counts_against_no_limit(make_cluster, tmp_path, option, joiner
     finish(job, tmp_path)
 
 
+def test_nor_does_it_count_for_whatever_waits_for_the_joiners_result(make_cluster, tmp_path):
+    @hopstep.remote(num_cpus=0, max_retries=0)
+    def book(folder, name, price, **limit):
+        note(folder / "booked", name)
+        return hopstep.get(price[0], **limit) if isinstance(price, list) else price
+
+    @hopstep.remote(node="n0", deadline=LIMIT, max_retries=0)
+    def order(folder):
+        price = accept.remote(folder)
+        book.remote(folder, "unread", price)
+        afar = book.options(node="n2", timeout=LIMIT).remote(folder, "afar", [price])
+        return hopstep.get(
+            [
+                book.remote(folder, "chained", book.remote(folder, "argument", price)),
+                book.options(node="n0").remote(folder, "timed", [price], timeout=LIMIT),
+                book.options(node="n1").remote(folder, "behind", [afar], timeout=LIMIT),
+            ],
+            timeout=LIMIT,
+        )
+
+    make_cluster(node="n0")
+    warm_up(order.options(deadline=PATIENCE), tmp_path)
+    job = hopstep.submit(order, tmp_path)
+    await_line(tmp_path / "began")
+    with pytest.raises(GetTimeoutError):
+        job.result(timeout=LIMIT + 1)
+    finish(job, tmp_path, ["accepted"] * 3)
+    assert "unread" in lines(tmp_path / "booked")
+
+
+def test_a_gets_timeout_counts_again_after_the_wait(make_cluster, tmp_path):
+    @hopstep.remote(node="n0")
+    def order(folder):
+        endless = hopstep.remote(num_cpus=0)(time.sleep).remote(600)
+        try:
+            hopstep.get([accept.remote(folder), endless], timeout=2)
+        except GetTimeoutError:
+            hopstep.cancel(endless, force=True)
+            return "gave up"
+
+    make_cluster(node="n0")
+    finish(hopstep.submit(order, tmp_path), tmp_path, "gave up")
+
+
 @pytest.mark.parametrize(
     ("option", "error"), [("timeout", TaskTimeoutError), ("deadline", DeadlineExceededError)]
 )

@@ -151,6 +151,8 @@ pub enum Message {
     EndRun(Box<((u64, u64), Option<String>)>),
     /// To an owner: whether the task, or one below it, has returned and waits for its children.
     Joining(TaskId, bool),
+    /// To a borrower that has asked for the object: a join holds it back, or no longer does.
+    Delayed(ObjectId, bool),
     Unread(Box<UnreadMessage>),
     /// To a later owner: the task's next attempt. Answered by `HeardOfRetry`.
     Retry {

@@ -80,6 +80,7 @@ impl<H: Host> Runtime<H> {
             }
             Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
             Message::Echo(echo) => saved::take_echo(self, from, *echo),
+            Message::Delayed(id, is_delayed) => saved::delays::set_delayed(self, id, is_delayed),
             Message::Joining(task, is_joining) => owner::take_joining(self, from, task, is_joining),
             Message::Retry { task, attempt, retries_used } => {
                 owner::take_retry(self, from, task, attempt, retries_used)

@@ -393,6 +393,7 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         return;
     };
     if !attempt.given_up {
+        let has_joins = attempt.spec.joins();
         let verdict = match ending {
             Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
             Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
@@ -415,7 +416,7 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         rt.counters.tasks_finished += u64::from(!matches!(verdict, Verdict::Declined(_)));
         failures::record_ending(rt, ticket, &verdict, Some(spent));
         let mut verdict = deadlines::unless_late(rt, ticket, verdict);
-        if matches!(verdict, Verdict::Raised { .. }) {
+        if has_joins {
             joins::pass_children_up(rt, ticket, &mut verdict);
         }
         conclude(rt, ticket, Some(verdict));

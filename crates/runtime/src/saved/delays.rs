@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::{ObjectId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -68,6 +69,7 @@ pub fn set_delayed(rt: &mut Runtime<impl Host>, id: ObjectId, is_delayed: bool) 
 pub fn add_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
     let stands_still = match waiter {
         Waiter::Task(task) => rt.owner.get(&task).is_some_and(|it| it.peer().is_none()),
+        Waiter::Borrower(peer) => !peer.is_guest(),
         Waiter::Request(key) => rt.requests.get(&key).is_some_and(|request| {
             request.blocks && rt.executor.get(&request.by).is_some_and(|it| it.spec.call.options.tenant.joins)
         }),
@@ -92,10 +94,11 @@ fn count(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter, is_new: bool
     if rt.saved.delays.changes.len() > 1 {
         return;
     }
-    while let Some(&(_id, waiter, is_new)) = rt.saved.delays.changes.front() {
+    while let Some(&(id, waiter, is_new)) = rt.saved.delays.changes.front() {
         match waiter {
             Waiter::Task(task) => count_task(rt, task, is_new),
             Waiter::Request(key) => count_request(rt, key, is_new),
+            Waiter::Borrower(peer) => rt.send(peer, Message::Delayed(id, is_new)),
             _ => {}
         }
         rt.saved.delays.changes.pop_front();
