@@ -14,7 +14,7 @@ import json, os, sys
 job = hopstep.submit(book, *ARGS, key=sys.argv[1])
 try:
     print(json.dumps([job.id, job.result()]))
-except KeyError:
+except (KeyError, FileNotFoundError):
     print(json.dumps([job.id, None]))
 """
 # Each job fails until it has the rate of NOK.
@@ -60,6 +60,14 @@ ARGS = [100]
 @hopstep.remote
 def book(amount):
     return [amount * RATES["NOK"], {}]
+"""
+TARIFF = """
+import time
+
+class Tariff:
+    def __init__(self, rate=20):
+        self.rate, self.dry, self.made = rate, False, time.time()
+
 """
 VAT = {"rates.py": RATES + "\nVAT = 20"}
 
@@ -165,6 +173,46 @@ MERGED = {
         [("1800", "180")],
         ["180", "180"],
     ),
+    "a constant that another module passes on": (
+        VAT
+        | {
+            "shop.py": "from rates import VAT",
+            "main.py": OF_SCRIPT.format("TAX").replace(", VAT as", "\nfrom shop import VAT as"),
+        },
+        [("= 20", "= 25")],
+        [25],
+    ),
+    "an object with a setting and a time": (
+        {
+            "desk.py": desk("TARIFF.rate, TARIFF.dry", TARIFF + "TARIFF = Tariff(15)"),
+            "main.py": main(after="desk.TARIFF.dry = True"),
+        },
+        [("(15)", "(16)")],
+        [16, True],
+    ),
+    "a renamed function and class": (
+        {"desk.py": desk("fare()", TARIFF + "T = Tariff(15)\ndef fare(): return T.rate")},
+        [("fare", "ferry_fare"), ("Tariff", "Ferry"), ("(15)", "(16)")],
+        [16],
+    ),
+    "an import that can no longer read its file": (
+        {
+            "fee.txt": "",
+            "desk.py": desk("FEE, DRY", "FEE = len(open(rates.PATH).read())\nDRY = False"),
+            "rates.py": RATES + "\nPATH = 'HERE/fee.txt'",
+            "main.py": main(after="import os\nos.remove(desk.rates.PATH)\ndesk.DRY = True"),
+        },
+        [("len(open(rates.PATH).read())", "7")],
+        [7, True],
+    ),
+    "a setter that the script has called": (
+        {
+            "desk.py": desk("ALL", "ALL = {'dry': 0, 'fee': 15}\ndef dry(it): ALL['dry'] = it"),
+            "main.py": main(after="desk.dry(1)"),
+        },
+        [("15", "16")],
+        [{"dry": 1, "fee": 16}],
+    ),
 }
 
 REFUSED = {
@@ -227,6 +275,57 @@ REFUSED = {
         [("LIMIT = 5", "LIMIT = FIVE")],
         "NameError",
     ),
+    "a file that an import reads has changed since": (
+        {
+            "fee.txt": "15",
+            "desk.py": desk("FEE", "FEE = open('HERE/fee.txt').read()"),
+            "main.py": main(after="with open('HERE/fee.txt', 'w') as file: file.write('2')"),
+        },
+        [],
+        "gives desk.FEE another value",
+    ),
+    "the script sets an entry to its default": (
+        {
+            "desk.py": desk("ALL", "ALL = {'dry': True}"),
+            "main.py": main(after="desk.ALL['dry'] = True"),
+        },
+        [(": True", ": False")],
+        "the fix changes desk.ALL['dry']",
+    ),
+    "the command line sets a default again": (
+        {"desk.py": desk("DRY", "import sys\nDRY = True\nif sys.argv[2:]: DRY = bool(1)")},
+        [("= True", "= False")],
+        "the fix changes desk.DRY",
+    ),
+    "the environment is set from the old value": (
+        VAT
+        | {
+            "desk.py": desk("os.environ['VAT']", "import os\nos.environ['VAT'] = str(rates.VAT)"),
+        },
+        [("= 20", "= 25")],
+        "sets in a library or the environment",
+    ),
+}
+# Each makes the script's X with a 20 that the fix changes: what the module has, and what it does.
+STALE = {
+    "a default": (TARIFF, "X = rates.Tariff()"),
+    "a base": (TARIFF + "class Ferry(Tariff): pass", "X = rates.Ferry()"),
+    "a class's attribute": ("VAT = 20", "class X:\n    vat = rates.VAT"),
+    "a parameter": ("def fill(table):\n    table['vat'] = 20", "X = {}\nrates.fill(X)"),
+    "a branch": ("VAT = 20", "X = 0\nif rates.VAT > 21:\n    X = 1"),
+    "a property": ("class T:\n    @property\n    def vat(_): vat = 20", "X = rates.T().vat"),
+}
+REFUSED |= {
+    f"the script has made a value by {name}": (
+        {
+            "rates.py": f"{RATES}\n{module}".replace("vat = 20", "vat = 20; return vat"),
+            "main.py": f"import hopstep, rates\n{script}\nARGS = []\n"
+            "@hopstep.remote\ndef book(): return rates.RATES['NOK'], X",
+        },
+        [("20", "25")],
+        "has made its X",
+    )
+    for name, (module, script) in STALE.items()
 }
 
 
@@ -239,6 +338,7 @@ def retry(cluster, tmp_path):
             for old, new in edits:
                 text = text.replace(old, new)
             (path := tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
+            text = text.replace("HERE", str(tmp_path / "old"))
             path.write_text(text + SUBMIT * name.endswith("main.py"))
         return tmp_path / folder
 
@@ -276,6 +376,20 @@ def test_what_cannot_be_merged_is_refused_before_the_key_moves(retry, tmp_path, 
     done = again([NOK, *edits])
     assert (done.returncode, words in done.stderr) == (1, True), done.stderr
     assert hopstep.job(key=str(tmp_path)).id == job
+
+
+def test_modules_that_the_job_does_not_use_are_not_imported(retry, tmp_path):
+    sends = "import os, hopstep, rates\nos.system('echo sent >> HERE/sent')\n"
+    files = {
+        "desk.py": desk("0"),
+        "front.py": sends + "if __name__ == '__main__':\n    print(rates.RATES)",
+        "mailer.py": sends + "@hopstep.remote\ndef send(): pass",
+        "main.py": main(after="import front, mailer\nhopstep.get(mailer.send.remote())"),
+    }
+    again = retry(files)[1]
+    (sent := tmp_path / "old/sent").write_text("")
+    again([NOK])
+    assert (saved(tmp_path), sent.read_text()) == ([200, 0], "")
 
 
 def test_a_script_below_the_projects_folder_is_taken_too(retry, tmp_path):

@@ -4,8 +4,9 @@ import pickle
 from collections.abc import Generator
 from pathlib import Path
 
-from hopstep._mending import edits
 from hopstep._mending.orders import Order, Report, digest_of_file
+from hopstep._mending.reach import Program
+from hopstep._mending.statements import MAIN
 
 _MOST_NAMED = 8
 # A probe's order; whether it has the old code; whether it needs the arguments; and its node.
@@ -16,25 +17,34 @@ def probes(
     modules: dict[str, tuple[str, bytes, bytes]],
     data_files: list[str],
     at_home: dict[str, Path],
+    pickles: list[bytes],
     is_script_old: bool,
     is_confined: bool,
 ) -> Generator[_Probe, bytes, tuple[bytes, list[str]]]:
     """`modules` have a path, an old text and a new one. Gives the job's order, and notices."""
-    reach = edits.reach({name: it[1:] for name, it in modules.items()}, data_files)
+    program = Program(modules, data_files)
     edited = [
-        it
-        for name, it in modules.items()
-        if it[1] != it[2] or (is_script_old and name == edits.MAIN)
+        it for name, it in modules.items() if it[1] != it[2] or (is_script_old and name == MAIN)
     ]
-    order = Order({path: old for path, old, _ in edited}, reach)
+    order = Order({path: old for path, old, _ in edited})
 
     def probe(order: Order, node: str | None) -> Generator[_Probe, bytes, Report]:
-        result = yield pickle.dumps(order), order.probe == "old", order.loads, node
+        is_old = order.probe == "old" and not order.is_blind
+        result = yield pickle.dumps(order), is_old, order.loads, node
         report: Report = pickle.loads(pickle.loads(result))
         return report
 
-    old = yield from probe(order._replace(probe="old"), None)
-    failed = [f"{it} ({old.failed[it]})" for it in sorted(old.failed.keys() & reach.modules)]
+    old = yield from probe(order._replace(probe="old", needs=program.needs(pickles)), None)
+    order = order._replace(modules=old.modules)
+    if old.failed:
+        blind = yield from probe(order._replace(probe="old", is_blind=True), old.node)
+        if blind.failed.keys() < old.failed.keys():
+            old, order = blind, order._replace(is_blind=True)
+    assert old.inputs
+    lines = set() if order.is_blind else old.inputs.lines
+    order = order._replace(reach=program.reach(old.inputs._replace(lines=lines)))
+    homes = {name for name, it in modules.items() if it[1] != it[2]}
+    failed = [f"{it} ({old.failed[it]})" for it in sorted(old.failed.keys() & homes)]
     if failed and not is_confined:
         raise ValueError(f"the fix cannot be checked, as {old.node} cannot import {failed[0]}")
     digests = tuple((path, digest_of_file(str(it))) for path, it in at_home.items())
@@ -54,7 +64,8 @@ def probes(
             f"{_listed(sorted(old.failed))} cannot be imported without an effect, so it is not "
             "checked that the copy has both your fix and the client's settings there"
         )
-    return pickle.dumps(order._replace(plan=new.plan)), notices
+    final = order._replace(plan=new.plan, reach=order.reach._replace(writes=()))
+    return pickle.dumps(final), notices
 
 
 def _listed(names: list[str] | tuple[str, ...]) -> str:

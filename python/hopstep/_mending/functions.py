@@ -6,24 +6,30 @@ import copy
 import functools
 import importlib
 import importlib.util
+import logging
 import os
 from collections import defaultdict
 from collections.abc import Iterator
+from inspect import CO_VARARGS
+from pathlib import PurePath
 from types import CodeType, FunctionType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from hopstep import _core
-from hopstep._mending import edits
 from hopstep._mending.graphs import digest
 from hopstep._mending.orders import Order
+from hopstep._modules._contents import CONSTANTS
 from hopstep.exceptions import StateError
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
-order = Order({}, edits.reach({}, []))
+_RAISE = f"__import__({__name__!r}, fromlist=['refuse']).refuse"
+order = Order({})
 # The script's functions that use a global which their pickles lacked, each with its name.
 lacking: list[tuple[FunctionType, str]] = []
+# By id: each function that the fix has done away with, and the error for a job that holds it.
+gone: dict[int, tuple[FunctionType, str]] = {}
 
 
 class _File:
@@ -118,6 +124,21 @@ def renewed(code: CodeType) -> CodeType:
     return found[0]
 
 
+def successor(function: FunctionType, code: CodeType) -> CodeType:
+    """The job's state has all of a module's functions, though a task may never meet the old one."""
+    try:
+        return renewed(code)
+    except StateError as error:
+        gone[id(function)] = function, str(error)
+    cells = "".join(f"_{at}, " for at, _ in enumerate(code.co_freevars))
+    text = f"lambda {cells}: lambda *args, **kwargs: [{cells}{_RAISE}({gone[id(function)][1]!r})]"
+    return next(it for it in _codes_in(compile(text, "<gone>", "eval")) if it.co_flags & CO_VARARGS)
+
+
+def refuse(why: str) -> None:
+    raise StateError(why)
+
+
 def renew_globals(function: FunctionType, given: dict[str, Any]) -> None:
     """`given` are those that its pickle has."""
     home, bundle = function.__globals__.get("__name__", ""), _core.installed_bundle()
@@ -125,14 +146,15 @@ def renew_globals(function: FunctionType, given: dict[str, Any]) -> None:
         return
     code = function.__code__
     is_made_anew = code.co_qualname in order.plan.closures
-    if is_made_anew or (home == "__main__" and _has_stale_defaults(code)):
+    is_stale = home == "__main__" and code.co_qualname.replace(".<locals>", "") in order.reach.stale
+    if is_made_anew or is_stale:
         raise StateError(f"the job holds a {code.co_qualname} that has the old code's values")
     for name in cloudpickle._extract_code_globals(code):
         source = _imports_of_script().get(name) if home == "__main__" else (home, name)
+        if name in given and home == "__main__" and _is_stale(name, given[name]):
+            raise StateError(f"the script has made its {name} with the old code")
         if name in given and source:
             given[name] = _newest(given[name], *source)
-        elif name in given and name in order.reach.stale:
-            raise StateError(f"the script has made its {name} with the old code")
         elif name in given or name in function.__globals__:
             pass
         elif source and (found := _imported(*source)):
@@ -141,13 +163,12 @@ def renew_globals(function: FunctionType, given: dict[str, Any]) -> None:
             lacking.append((function, name))
 
 
-def _has_stale_defaults(code: CodeType) -> bool:
-    changed = order.reach.written | order.reach.stale
-    functions = _defined_in(_script(), code.co_qualname)
-    given = [it.args for it in functions if isinstance(it, _FUNCTIONS)]
-    defaults = [it for args in given for it in (*args.defaults, *args.kw_defaults) if it]
-    nodes = [node for it in defaults for node in ast.walk(it)]
-    return any(getattr(it, "id", getattr(it, "attr", None)) in changed for it in nodes)
+def _is_stale(name: str, value: object) -> bool:
+    # Neither travels with anything that a call has left in it.
+    if isinstance(value, logging.Logger | _core.RemoteFunction):
+        return False
+    can_change = type(value) not in CONSTANTS and not isinstance(value, PurePath)
+    return name in order.reach.stale or (can_change and name in order.reach.touched)
 
 
 def _newest(value: object, module: str, name: str | None) -> object:
@@ -157,7 +178,7 @@ def _newest(value: object, module: str, name: str | None) -> object:
         return value
     if (its := digest(value)) in olds or its == digest(found[0]):
         return found[0]
-    if its and name in order.reach.written:
+    if its and name in order.reach.changed:
         raise StateError(f"the fix may change {module}.{name}, and the job has a value of its own")
     return value
 

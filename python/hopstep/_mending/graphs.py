@@ -108,6 +108,9 @@ class Graph:
             for step, value in held_by(self.objects[number]).items():
                 self.nodes[number].steps[step] = self._number(value)
 
+    def has(self, address: int) -> bool:
+        return address in self._numbers
+
     def _add(self, value: object, node: Node, has_steps: bool) -> int:
         self.nodes.append(node)
         self.objects.append(value)

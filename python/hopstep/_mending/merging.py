@@ -3,8 +3,9 @@
 from collections import deque
 from typing import NamedTuple
 
-from hopstep._mending.graphs import ITEMS, Node, Place, are_alike, are_equal
-from hopstep._mending.orders import Path, Reach
+from hopstep._mending.graphs import Node, Place, are_alike, are_equal
+from hopstep._mending.judging import Judge, Owner, label
+from hopstep._mending.orders import Path
 
 Roots = dict[str, Place]
 
@@ -22,10 +23,6 @@ class _Three(NamedTuple):
         return tuple(it.number for it in self)
 
 
-def label(path: Path) -> str:
-    return "".join(it for it in path if it != ITEMS).removesuffix(".cell_contents")
-
-
 def find(roots: Roots, path: Path) -> Place:
     place = roots.get(path[0], Place([], None))
     for step in path[1:]:
@@ -34,19 +31,12 @@ def find(roots: Roots, path: Path) -> Place:
 
 
 class Merge:
-    """`seen` has the changes that the client saw happen, by the address of their old holder.
-    `again` is another import of the old code."""
+    """`again` is another import of the old code."""
 
     def __init__(
-        self,
-        old: Roots,
-        clients: Roots,
-        new: Roots,
-        again: Roots | None,
-        seen: dict[int, set[str]],
-        reach: Reach,
+        self, old: Roots, clients: Roots, new: Roots, again: Roots | None, judge: Judge
     ) -> None:
-        self._again, self._seen, self._reach = again, seen, reach
+        self._again, self._judge = again, judge
         self.holders: dict[Path, set[str]] = {}
         self.closures: set[str] = set()
         self.kept: list[str] = []
@@ -62,42 +52,26 @@ class Merge:
 
     def _merge_holder(self, path: Path, holder: _Three) -> None:
         steps, differs = set[str](), False
+        self.problems += self._judge.of_holder(path, holder.old)
         for step in {**holder.new.steps, **holder.clients.steps, **holder.old.steps}:
             at, three = (*path, step), holder.at(step)
             is_set, is_fixed = self._compare(at, three, set())
             is_clients = is_set and not (is_fixed and are_equal(three.clients, three.new))
-            if is_clients and self._is_set_by_client(at, holder, three):
-                self._judge(at, holder, is_fixed)
-            elif is_fixed and not is_set and step[1:] in self._reach.assigned and step[0] == ".":
-                self.problems.append(f"the fix changes {label(at)}, which the script assigns")
+            if is_clients:
+                is_steady = not self._again or are_equal(three.old, find(self._again, at))
+                owner, problem = self._judge.of_clients(
+                    at, holder.old, three.clients.node, is_fixed, is_steady
+                )
+                is_clients = owner != Owner.FIX
+                self.kept += [label(at)] * (owner == Owner.CLIENT and ".__" not in label(at))
+            else:
+                problem = self._judge.of_fixed(at, holder.old) if is_fixed and not is_set else None
+            self.problems += filter(None, [problem])
             steps |= {step} if is_clients else set()
             differs |= is_set or is_fixed or _address(three.old) != _address(three.clients)
             self._expected.append((at, three.clients if is_clients else three.new, is_clients))
         if differs:
             self.holders[path] = steps
-
-    def _is_set_by_client(self, path: Path, holder: _Three, three: _Three) -> bool:
-        """False for what each import makes anew, unless the fix may have to do with it."""
-        is_steady = not self._again or are_equal(three.old, find(self._again, path))
-        return is_steady or self._is_seen(path, holder) or bool(_words(path) & self._reach.written)
-
-    def _is_seen(self, path: Path, holder: _Three) -> bool:
-        seen = self._seen.get(_address(holder.old), set())
-        return path[-1] in seen if path[-1][0] == "." else any(it[:1] != "." for it in seen)
-
-    def _judge(self, path: Path, holder: _Three, is_fixed: bool) -> None:
-        name, words, reach = label(path), _words(path), self._reach
-        if is_fixed:
-            problem = f"the fix changes {name}, and the client had a value of its own there"
-        elif words & reach.stale:
-            problem = f"the client may have made its {name} with the old code"
-        elif words & reach.written and not self._is_seen(path, holder):
-            problem = f"the fix may change {name}, which the client's import made otherwise"
-        elif words & (reach.first_read if self._is_seen(path, holder) else reach.read):
-            problem = f"the fix reads {name} during an import, and the client's differs"
-        else:
-            return self.kept.extend([] if ".__" in name else [name])
-        self.problems.append(problem)
 
     def _compare(
         self, path: Path, three: _Three, above: set[tuple[int | None, ...]]
@@ -133,10 +107,6 @@ class Merge:
 
 def _address(place: Place) -> int:
     return place.node.address if place.node else 0
-
-
-def _words(path: Path) -> set[str]:
-    return {it[1:] for it in path[1:] if it[0] == "."}
 
 
 def _is_closure(node: Node) -> bool:

@@ -1,29 +1,72 @@
 """What a mended bundle tells its workers, and what probes answer. Saved jobs store an `Order`."""
 
 import hashlib
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 # A module's name, and then steps such as `.name` and `['key']`.
 Path = tuple[str, ...]
 
 
-class Reach(NamedTuple):
-    """What an edit may affect, by the words in the source."""
+# Steps that a text does not spell out, and what a library's method does to its object.
+ANY_ATTRIBUTE, ANY_ITEM, ONE_MORE, UNKNOWN = ".", "[", "[+", "?"
+# Who runs a statement. Only a library could call one that no text leads to.
+IMPORT, CLIENT, MAYBE = "import", "client", "maybe"
 
-    # The modules whose imports may do something else.
-    modules: set[str]
-    # What those imports assign, and what they read.
-    written: set[str]
-    read: set[str]
+
+class Write(NamedTuple):
+    """A statement that puts a value in an object, or in a module."""
+
+    # The names that the object may have, and those of the objects on the way to it.
+    owners: frozenset[str]
+    through: frozenset[str]
+    step: str
+    by: str
+    line: str
+    # Whether the value depends on the edit; on the client's command line or environment; and on a
+    # file or a service that an import reads.
+    is_affected: bool
+    is_of_process: bool
+    is_from_outside: bool
+
+
+class Reach(NamedTuple):
+    """What an edit may affect."""
+
+    writes: Sequence[Write] = ()
+    # The globals and attributes whose values may differ.
+    changed: Set[str] = frozenset()
+    # What the affected statements of imports read.
+    read: Set[str] = frozenset()
     # Of that, what only the new text reads. No worker gets the client's value of it in time.
-    first_read: set[str]
-    # What the script, or a function that an import does not call, may have made with the old code.
-    stale: set[str]
-    # The attributes that the script assigns.
-    assigned: set[str]
+    first_read: Set[str] = frozenset()
+    # The script's globals that it may have made with the old code, and those of which it has only
+    # handed such a value to a library's method.
+    stale: Set[str] = frozenset()
+    touched: Set[str] = frozenset()
     # What an edited function has begun to read, and a fresh import may not have as the client did.
-    unsure: set[str]
-    newly_read: set[str]
+    unsure: Set[str] = frozenset()
+    newly_read: Set[str] = frozenset()
+
+
+class Needs(NamedTuple):
+    """From these, and from the job's state, the first probe finds the modules that the job uses."""
+
+    named: set[str]
+    imports: dict[str, set[str]]
+    # By module: the names of other modules' objects in which its import writes.
+    plugins: dict[str, set[str]]
+
+
+class Inputs(NamedTuple):
+    """What a probe saw its imports take from outside the program."""
+
+    # By module: the lines that read a file or a service.
+    lines: set[tuple[str, int]]
+    # The environment variables that are not as the client had them.
+    variables: set[str]
+    # The modules that the client had imported, and those that the job needs.
+    modules: set[str]
 
 
 class Plan(NamedTuple):
@@ -40,8 +83,13 @@ class Plan(NamedTuple):
 class Order(NamedTuple):
     # By path: the text that each edited file had.
     texts: dict[str, bytes]
-    reach: Reach
+    reach: Reach = Reach()
+    # Those to import, in the client's order.
+    modules: Sequence[str] = ()
     plan: Plan | None = None
+    needs: Needs | None = None
+    # The old code can no longer be imported, so the "old" probes have the new.
+    is_blind: bool = False
     # For a probe: "old" or "new", and whether it loads the job's function.
     probe: str | None = None
     loads: bool = False
@@ -56,6 +104,8 @@ class Report(NamedTuple):
     # By module: why its import has failed.
     failed: dict[str, str]
     found: bytes = b""
+    modules: Sequence[str] = ()
+    inputs: Inputs | None = None
     plan: Plan | None = None
     # The places that the client has set.
     kept: tuple[str, ...] = ()

@@ -4,17 +4,20 @@ import os
 import pickle
 import sys
 from collections.abc import Callable
-from types import FunctionType, ModuleType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._mending import functions, state
 from hopstep._mending.graphs import Graph, Node, Place, digest
+from hopstep._mending.judging import Judge
 from hopstep._mending.merging import Merge, Roots
-from hopstep._mending.orders import Order, Plan, Report, digest_of_file
+from hopstep._mending.orders import Inputs, Order, Plan, Report, digest_of_file
 from hopstep._modules import _contents, _restore
+from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
+_INPUTS = {"socket.connect", "socket.getaddrinfo", "sqlite3.connect", "subprocess.Popen"}
 _Picture = tuple[list[Node], dict[str, int]]
 _Digests = dict[tuple[str, str], bytes]
 
@@ -24,7 +27,10 @@ class Found(NamedTuple):
 
     graphs: tuple[_Picture, _Picture]
     digests: tuple[_Digests, _Digests]
+    # By the address of each holder that the job has: the steps that the client saw change, and the
+    # attributes that travelled.
     seen: dict[int, set[str]]
+    sent: dict[int, set[str]]
     # For each change that came before an import: the digest of what it replaced, if that differs.
     early: dict[object, bytes | None]
     failed: set[str]
@@ -55,15 +61,21 @@ def _reporter(make: Callable[[], Report]) -> Callable[..., bytes]:
 
 def of_old_code(order: Order) -> Callable[..., bytes]:
     seen, early = dict[int, set[str]](), dict[object, bytes | None]()
+    sent = dict[int, set[str]]()
+    order = order._replace(modules=state.needed(order.needs)) if order.needs else order
+    # It gets all of the client's values, whichever code it has.
+    _variables.fixed.discard("HOPSTEP_MENDED")
 
     @state.instead_of(_restore, "fill_module")
     def fill_module(fill: Any, name: str, *rest: Any) -> None:
         seen[id(sys.modules[name])] = set(rest[1])
+        sent[id(sys.modules[name])] = _sent(rest[0])
         fill(name, *rest)
 
     @state.instead_of(_restore, "fill")
     def fill(fill: Any, holder: object, filling: tuple[Any, ...]) -> None:
         seen[id(holder)] = set(filling[3])
+        sent[id(holder)] = _sent(filling[1] | filling[2])
         fill(holder, filling)
 
     @state.instead_of(_restore, "_change_early")
@@ -74,12 +86,44 @@ def of_old_code(order: Order) -> Callable[..., bytes]:
         )
         change(path, name, pickled)
 
+    lines = _watch_inputs()
     with state.imported(order) as (modules, failed):
+        differing = _variables.differing(_restore._state.inherited)
+        inputs = Inputs({*lines}, {*differing}, {*_restore._state.order, *order.modules})
         old, before = Graph(modules), _digests(modules)
     clients = Graph(modules)
     graphs = (old.nodes, old.roots), (clients.nodes, clients.roots)
-    found = pickle.dumps(Found(graphs, (before, _digests(modules)), seen, early, {*failed}))
-    return _reporter(lambda: Report(_core.current().node, failed, found))
+    found = pickle.dumps(Found(graphs, (before, _digests(modules)), seen, sent, early, {*failed}))
+    return _reporter(lambda: Report(_core.current().node, failed, found, order.modules, inputs))
+
+
+def _sent(attributes: dict[str, object]) -> set[str]:
+    return {f".{name}" for name, it in attributes.items() if it is not _contents.Left}
+
+
+def _watch_inputs() -> set[tuple[str, int]]:
+    """It gains the lines at which a module reads what did not travel with the job."""
+    lines, bundle = set[tuple[str, int]](), _core.installed_bundle()
+    assert bundle
+    shipped = bundle.locate(""), sys.prefix, sys.base_prefix, "/proc/", "/sys/", "/dev/"
+
+    def note(event: str, args: tuple[Any, ...]) -> None:
+        if event == "open":
+            path, _, flags = args
+            is_read = flags & os.O_ACCMODE != os.O_WRONLY and isinstance(path, str | os.PathLike)
+            if not (is_read and os.path.isfile(path)) or os.path.abspath(path).startswith(shipped):
+                return
+        elif event not in _INPUTS:
+            return
+        frame: FrameType | None = sys._getframe(1)
+        # What an import reads has nothing to do with the line that began that import.
+        while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
+            if bundle.module(name := frame.f_globals.get("__name__") or ""):
+                return lines.add((name, frame.f_lineno))
+            frame = frame.f_back
+
+    sys.addaudithook(note)
+    return lines
 
 
 def of_new_code(order: Order) -> tuple[Callable[..., bytes], bool]:
@@ -102,18 +146,21 @@ def of_new_code(order: Order) -> tuple[Callable[..., bytes], bool]:
         new = Graph(modules)
         old, clients = (_roots(*it) for it in found.graphs)
         other = _roots(*again[0].graphs[0]) if again else None
-        merge = Merge(old, clients, _roots(new.nodes, new.roots), other, found.seen, order.reach)
+        judge = Judge(order, found.graphs[0], found.seen, found.sent)
+        merge = Merge(old, clients, _roots(new.nodes, new.roots), other, judge)
         plan.holders.update(merge.holders)
         plan.closures.update(merge.closures)
         for key, now in _digests(modules).items():
             olds = {it[key] for it in found.digests if it.get(key)}
-            if olds and (now != found.digests[0].get(key) or key[1] in order.reach.written):
+            if olds and (now != found.digests[0].get(key) or key[1] in order.reach.changed):
                 plan.moved[key] = olds
         state.follow(plan, modules)
     merged = Graph(modules)
     merge.check(_roots(merged.nodes, merged.roots))
     broken = sorted(failed.keys() - found.failed)
     problems[:0] = [f"the fixed {it} cannot be imported ({failed[it]})" for it in broken]
+    merge.problems.sort(key=lambda it: ".__" in it)
+    problems += [why for at, (_, why) in functions.gone.items() if merged.has(at)]
     problems += merge.problems + _unsent(order, modules)
     problems += [
         f"{path} did not travel with the job, and the folder's differs from the one that tasks read"
@@ -125,7 +172,9 @@ def of_new_code(order: Order) -> tuple[Callable[..., bytes], bool]:
         for function, name in functions.lacking:
             if name not in function.__globals__:
                 raise StateError(f"the fix uses the script's {name}, which the job does not have")
-        return Report(_core.current().node, failed, b"", plan, (*merge.kept,), (*problems,))
+        return Report(
+            _core.current().node, failed, b"", (), None, plan, (*merge.kept,), (*problems,)
+        )
 
     return _reporter(report), order.loads and not problems
 
@@ -135,7 +184,7 @@ def _unsent(order: Order, modules: dict[str, ModuleType]) -> list[str]:
     problems, sent, at_home = [], _restore._state.globals, _restore._state.at_home
     for name, module in modules.items():
         unsure = order.reach.unsure & _core.variables_of(module).keys()
-        changed = order.reach.newly_read.intersection(at_home.get(name, ()))
-        for it in sorted((unsure | changed).difference(sent.get(id(module), ()))):
+        changed = order.reach.newly_read & {*at_home.get(name, ())}
+        for it in sorted((unsure | changed) - {*sent.get(id(module), ())}):
             problems.append(f"the fix uses {name}.{it}, and the job lacks the client's value of it")
     return problems

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import importlib
+import re
 import sys
 from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
@@ -11,9 +12,10 @@ from typing import Any
 from hopstep import _core
 from hopstep._mending import functions
 from hopstep._mending.graphs import ITEMS, held_by, is_keyed, step_of
-from hopstep._mending.orders import Order, Path, Plan
+from hopstep._mending.orders import Needs, Order, Path, Plan
 from hopstep._modules import _contents, _restore
 from hopstep._modules._contents import Left, Unset
+from hopstep._modules._unshipped import Unshipped
 
 # By id: each holder in the plan, and the steps that are the client's.
 _planned: dict[int, tuple[object, set[str]]] = {}
@@ -36,18 +38,36 @@ def instead_of(owner: Any, name: str) -> Callable[[Callable[..., Any]], None]:
     return replace
 
 
+def needed(needs: Needs) -> list[str]:
+    """The modules that the job can come to import, and those whose imports write in them."""
+    state, bundle = _restore._state, _core.installed_bundle()
+    assert bundle
+    known = [it for it in state.order or sorted(needs.imports) if it != "__main__"]
+
+    def named_in(pickled: bytes) -> set[str]:
+        return {it for it in known if it.rpartition(".")[2].encode() in pickled}
+
+    found, words = set[str](), set[str]()
+    more = needs.named | named_in(state.sections.get(_restore.PATCHES, b"") + (state.hook or b""))
+    while more:
+        found.add(name := more.pop())
+        more |= {*needs.imports.get(name, ()), *state.declarers.get(name, ())}
+        more |= named_in(state.sections.get(name, b"")) | {name.rpartition(".")[0] or name}
+        text = bundle.read((bundle.module(name) or ("",))[0]) or b""
+        words.update(re.findall(r"\w+", text.decode(errors="replace")), name.split("."))
+        more |= {it for it in known if not words.isdisjoint(needs.plugins.get(it, ()))}
+        more -= found
+    return [it for it in known if it in found]
+
+
 @contextlib.contextmanager
 def imported(order: Order) -> Iterator[tuple[dict[str, ModuleType], dict[str, str]]]:
     """Gives the modules, and why others have failed. They get the client's state at the end."""
-    state, bundle = _restore._state, _core.installed_bundle()
+    bundle = _core.installed_bundle()
     assert bundle
-    wanted = {*state.sections, *order.reach.modules}.union(*state.declarers.values())
-    names = [it for it in state.order if it in wanted]
-    if order.probe and not state.order:
-        names = sorted(order.reach.modules)
     failed = {}
     with _restore._outermost():
-        for name in [it for it in names if it != "__main__" and bundle.module(it)]:
+        for name in filter(bundle.module, order.modules):
             try:
                 importlib.import_module(name)
             except (Exception, SystemExit) as error:
@@ -90,13 +110,18 @@ def install(order: Order) -> None:
         fields = filling[2]
         if type(holder) is FunctionType and fields.get("__code__", Left) is not Left:
             is_own = id(holder) in _restore._state.taken
-            fields["__code__"] = Left if is_own else functions.renewed(fields["__code__"])
+            fields["__code__"] = Left if is_own else functions.successor(holder, fields["__code__"])
         planned = _planned.get(id(holder))
         fill(holder, _merged(holder, planned[1], *filling[:3]) if planned else filling)
 
+    @instead_of(_restore, "node")
+    def node(find: Any, number: int, path: Path, kind: object, length: object) -> object:
+        # The fix has done away with its class.
+        return kind if type(kind) is Unshipped else find(number, path, kind, length)
+
     @instead_of(_restore, "member")
-    def member(find: Any, *args: Any) -> object:
-        _restore._take(ours := find(*args))
+    def member(find: Any, path: Path, kind: object, name: str) -> object:
+        _restore._take(ours := kind if type(kind) is Unshipped else find(path, kind, name))
         return ours
 
     @instead_of(_restore, "_load_islands")

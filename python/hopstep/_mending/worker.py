@@ -8,8 +8,8 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from hopstep import _core
-from hopstep._mending import edits, functions, probes, state
-from hopstep._mending.orders import Order, Plan
+from hopstep._mending import functions, probes, state
+from hopstep._mending.orders import Order, Plan, Reach
 from hopstep._modules import _restore
 from hopstep._pickles import _script_globals
 
@@ -36,7 +36,8 @@ def _of_0_7() -> Order:
     bundle = _core.installed_bundle()
     assert bundle
     path, _ = bundle.module("__main__") or ("", False)
-    return Order({path: bundle.read(path) or b""}, edits.reach({}, []), Plan({}, {}, set(), set()))
+    modules = [it for it in _restore._state.order if it in _restore._state.sections]
+    return Order({path: bundle.read(path) or b""}, Reach(), modules, Plan({}, {}, set(), set()))
 
 
 def _renew_functions() -> None:

@@ -99,7 +99,8 @@ pub fn mend(failed: &FailedCall, folder: &Path, prober: Prober) -> Result<Mended
     new.extras.files.insert(UNDO.into(), Some(wire::encode_one(&undo).into()));
 
     let words = |error: PyErr| Python::attach(|py| error.value(py).to_string());
-    let probes = Python::attach(|py| begin_check(py, &old, &new, (data_files, at_home), prober.is_confined))
+    let files = (data_files, at_home);
+    let probes = Python::attach(|py| begin_check(py, failed, (&old, &new), files, prober.is_confined))
         .map_err(words)?;
     let mut report: Option<Bytes> = None;
     loop {
@@ -126,8 +127,8 @@ enum Next {
 
 fn begin_check(
     py: Python<'_>,
-    old: &Bundle,
-    new: &Bundle,
+    failed: &FailedCall,
+    (old, new): (&Bundle, &Bundle),
     (data_files, at_home): (Vec<OsString>, AtHome),
     is_confined: bool,
 ) -> PyResult<Py<PyAny>> {
@@ -142,7 +143,14 @@ fn begin_check(
         )
     });
     let is_script_old = old.extras.env_vars.contains_key(OLD_SCRIPT_MARK);
-    let arguments = (BTreeMap::from_iter(texts), data_files, at_home, is_script_old, is_confined);
+    let groups = failed.blobs.iter().filter(|it| it.id != failed.call.code).map(|it| &it.bytes);
+    let values = failed.objects.iter().filter_map(|(_, it)| match it {
+        Outcome::Value(value) => Some(&value.bytes),
+        _ => None,
+    });
+    let pickles = groups.chain(values).chain([&failed.call.args.bytes]).map(|it| PyBytes::new(py, it));
+    let pickles = Vec::from_iter(pickles);
+    let arguments = (BTreeMap::from_iter(texts), data_files, at_home, pickles, is_script_old, is_confined);
     Ok(py.import("hopstep._mending.check")?.call_method1("probes", arguments)?.unbind())
 }
 
@@ -332,13 +340,13 @@ static GIVEN: OnceLock<Bytes> = OnceLock::new();
 /// What a probe calls in place of the task's function, and whether it loads that.
 static STARTED: OnceLock<(Option<Py<PyAny>>, bool)> = OnceLock::new();
 
-/// Whether the bundle has any of a fix.
+/// Whether the bundle has any of a fix, or is a probe's.
 pub(super) fn note_installed(bundle: &Bundle) -> bool {
     let order = bundle.extras.files.get(std::ffi::OsStr::new(ORDER)).cloned().flatten();
     if let Some(order) = order.or(bundle.extras.env_vars.contains_key(OLD_SCRIPT_MARK).then(Bytes::new)) {
         GIVEN.get_or_init(|| order);
     }
-    bundle.extras.env_vars.contains_key(MARK)
+    GIVEN.get().is_some() || bundle.extras.env_vars.contains_key(MARK)
 }
 
 /// A probe is no session's work, so there is nobody to allow its effects.
