@@ -51,6 +51,6 @@ At the end none was wrong, and one ordinary fix was refused: to a dataclass that
 ## Cost, and what is left
 
 Reading takes 6 s for a program of 40,000 lines, in the process that asks. A launch pays nothing.
-Attributes go by their bare names, so namesakes can cause a refusal. `exec`, and a setting that a library's *function* makes, such as `setlocale`, are not followed: the job keeps the client's.
+Attributes go by their bare names, so namesakes can cause a refusal. `exec` is not followed.
 
 The tests are in `tests/debugger/test_mended_programs.py`.

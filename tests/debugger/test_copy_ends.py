@@ -1,6 +1,9 @@
 """A copy is killed at its end, holds nothing of others', and has only its engineer's rights."""
 
+import os
 import socket
+import subprocess
+import sys
 
 import pytest
 from copied import Counter, call, only_copy
@@ -90,6 +93,34 @@ def test_no_finally_block_runs_as_a_copy_ends(s, copy_of, server, work, end):
     if end == "resume":
         assert "was ended" in ending(s)
         assert "machine_lost" not in {it.kind for it in s.events()}
+
+
+LOADER = """
+import os, socket, sys
+link = socket.socket()
+link.connect(("127.0.0.1", int(sys.argv[1])))
+print(flush=True)
+os.read(0, 1)
+os.write(link.fileno(), b"COMMIT")
+"""
+
+
+def load_and_pay(port):
+    command = [sys.executable, "-I", "-c", LOADER, str(port)]
+    loaders = [
+        subprocess.Popen(command, stdin=-1, stdout=-1, start_new_session=True) for _ in "123"
+    ]
+    for loader in loaders:
+        loader.stdout.readline()
+    pay()
+
+
+def test_no_command_sees_the_end_of_its_copy(s, copy_of, server):
+    stop = copy_of(load_and_pay, server.getsockname()[1])
+    while not (stop.reason == "effect" and stop.detail.endswith(":9")):
+        stop = stop.allow(PATIENCE) if stop.reason == "effect" else go_on(s, stop)
+    stop.resume()
+    assert [all_sent(server) for _ in "123"] == [b""] * 3
 
 
 def test_it_stops_before_it_cancels_productions_task(s, copy_of, gate, tmp_path):
@@ -184,3 +215,16 @@ def test_a_kept_file_leads_an_engineer_to_no_actor_of_anothers(cluster, issue, t
         stop = go_on(bob, bob.open(tmp_path / "kept").rerun())
         assert "Failed to look up actor" in stop.exception
     assert result(actor.add.remote()) == 1
+
+
+def read_by_turns(path):
+    first, apart = os.open(path, os.O_RDONLY), os.open(path, os.O_RDONLY)
+    second = os.dup(first)
+    open(path, "a").close()
+    return [os.read(it, 2) for it in (first, second, apart)]
+
+
+def test_duplicated_descriptors_still_share_a_position(s, copy_of, tmp_path):
+    (tmp_path / "rows").write_text("abcd")
+    copy_of(read_by_turns, tmp_path / "rows").resume()
+    assert "returned [b'ab', b'cd', b'ab']" in ending(s)

@@ -2,11 +2,12 @@
 
 import json
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import hopstep
-from support import PATIENCE, run_hopstep, run_script
+from support import PATIENCE, eventually, run_hopstep, run_script
 
 SUBMIT = """
 import json, os, sys
@@ -205,6 +206,11 @@ MERGED = {
         [("len(open(rates.PATH).read())", "7")],
         [7, True],
     ),
+    "a variable that an import sets": (
+        {"desk.py": desk("os.environ['FEE']", "import os\nos.environ['FEE'] = '15'")},
+        [("15", "16")],
+        ["16"],
+    ),
     "a setter that the script has called": (
         {
             "desk.py": desk("ALL", "ALL = {'dry': 0, 'fee': 15}\ndef dry(it): ALL['dry'] = it"),
@@ -297,10 +303,26 @@ REFUSED = {
         [("= True", "= False")],
         "the fix changes desk.DRY",
     ),
+    "a script that a task runs": (
+        {"bin/fee.py": "print(1800)", "desk.py": desk("'python bin/fee.py'")},
+        [("1800", "180")],
+        "fee.py did not travel",
+    ),
+    "the job's own options": (
+        {"desk.py": desk("0").replace("remote", "remote(max_retries=3)")},
+        [("=3", "=0")],
+        "the options of book",
+    ),
+    "a setting that a library's function makes": (
+        {"desk.py": desk("0", "import decimal\ndecimal.setcontext(decimal.Context(3))")},
+        [("(3)", "(9)")],
+        "sets in a library",
+    ),
     "the environment is set from the old value": (
         VAT
         | {
-            "desk.py": desk("os.environ['VAT']", "import os\nos.environ['VAT'] = str(rates.VAT)"),
+            "desk.py": desk("os.environ['VAT']", imports="os, rates"),
+            "main.py": main(after="import os\nos.environ['VAT'] = str(desk.rates.VAT)"),
         },
         [("= 20", "= 25")],
         "sets in a library or the environment",
@@ -390,6 +412,24 @@ def test_modules_that_the_job_does_not_use_are_not_imported(retry, tmp_path):
     (sent := tmp_path / "old/sent").write_text("")
     again([NOK])
     assert (saved(tmp_path), sent.read_text()) == ([200, 0], "")
+
+
+def test_a_retry_that_another_has_overtaken_says_so(retry, tmp_path):
+    gate = tmp_path / "old/gate"
+    waits = """
+    import os
+    while os.path.exists("HERE/gate"):
+        os.system("echo >> HERE/in; sleep 0.05")
+    """
+    job, again = retry({"desk.py": desk("0", waits)})
+    gate.touch()
+    with ThreadPoolExecutor() as pool:
+        done = pool.submit(again, [NOK])
+        eventually(gate.with_name("in").exists)
+        new = hopstep.job(job).retry().id
+        gate.unlink()
+    assert done.result().returncode == 1
+    assert f"as job {new}, so this code is not used" in done.result().stderr
 
 
 def test_a_script_below_the_projects_folder_is_taken_too(retry, tmp_path):

@@ -21,6 +21,15 @@ impl Caller {
         Ok(bytes)
     }
 
+    /// Whether these of its descriptors share one position.
+    pub fn are_duplicates(self, first: i32, second: i32) -> bool {
+        const KCMP_FILE: usize = 0;
+        // SAFETY: the call takes only numbers.
+        unsafe {
+            libc::syscall(libc::SYS_kcmp, self.0, self.0, KCMP_FILE, first as usize, second as usize) == 0
+        }
+    }
+
     pub fn word(self, address: u64) -> io::Result<u64> {
         Ok(u64::from_ne_bytes(self.read(address, 8)?.try_into().unwrap_or_default()))
     }

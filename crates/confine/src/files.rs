@@ -161,12 +161,15 @@ impl Files {
                 if !only_appends(flags) || !readers.is_empty() {
                     self.layer.fill(&fs::symlink_metadata(&own)?)?;
                 }
-                let reopen = |(descriptor, place, flags)| {
-                    let mut reader = open(&own, libc::O_RDONLY)?;
-                    reader.seek(SeekFrom::Start(place)).map(|_| (descriptor, reader, flags))
-                };
-                let readers = readers.into_iter().map(reopen).collect::<io::Result<_>>()?;
-                return Ok(Answer::Replaces(open(&own, flags & !(O_CREAT | libc::O_PATH))?, flags, readers));
+                let mut reopened = Vec::<(i32, File, i32)>::new();
+                for (descriptor, place, flags) in readers {
+                    let twin = reopened.iter().find(|it| caller.are_duplicates(it.0, descriptor));
+                    let mut reader =
+                        twin.map_or_else(|| open(&own, libc::O_RDONLY), |it| it.1.try_clone())?;
+                    reader.seek(SeekFrom::Start(place))?;
+                    reopened.push((descriptor, reader, flags));
+                }
+                return Ok(Answer::Replaces(open(&own, flags & !(O_CREAT | libc::O_PATH))?, flags, reopened));
             }
         };
         if !needs_own && !entry.is_diverted {

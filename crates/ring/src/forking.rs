@@ -6,6 +6,7 @@ use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::ExitStatus;
 
 use hopstep_protocol::{WorkerId, wire};
@@ -112,7 +113,7 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
         match next_request(&socket) {
             (Request::Kill(worker), _) => {
                 if let Some(child) = children.iter().find(|child| child.worker == worker) {
-                    kill_process(child.pid, Signal::KILL)?;
+                    stop_tree(child.pid).into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
                 }
             }
             (Request::Clear, _) => {
@@ -205,12 +206,29 @@ fn reap(pid: Pid) -> String {
     }
 }
 
+/// Stops a worker and all below it, and gives those. None can then act on another's end, as a loader commits when its input does.
+fn stop_tree(worker: Pid) -> Vec<Pid> {
+    let (mut tree, mut stopped) = (vec![worker], 0);
+    while let Some(&pid) = tree.get(stopped) {
+        stopped += 1;
+        _ = kill_process(pid, Signal::STOP);
+        let threads =
+            fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
+        tree.extend(threads.flat_map(|it| children_in(it.path().join("children"))));
+    }
+    tree
+}
+
+fn children_in(list: impl AsRef<Path>) -> Vec<Pid> {
+    let listed = fs::read_to_string(list).unwrap_or_default();
+    listed.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
 /// What a dead worker leaves comes to this process, one generation at a time.
 fn kill_children_but(dedicated: impl Iterator<Item = Pid>) {
     let dedicated: HashSet<_> = dedicated.collect();
     loop {
-        let listed = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
-        let children = listed.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+        let children = children_in("/proc/thread-self/children").into_iter();
         let is_killed = |pid: &Pid| !dedicated.contains(pid) && kill_process(*pid, Signal::KILL).is_ok();
         let killed: Vec<_> = children.filter(is_killed).collect();
         if killed.is_empty() {

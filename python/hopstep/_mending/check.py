@@ -5,7 +5,7 @@ from collections.abc import Generator
 from pathlib import Path
 
 from hopstep._mending.orders import Order, Report, digest_of_file
-from hopstep._mending.reach import Program
+from hopstep._mending.reach import ADVICE, Program
 from hopstep._mending.statements import MAIN
 
 _MOST_NAMED = 8
@@ -17,12 +17,14 @@ def probes(
     modules: dict[str, tuple[str, bytes, bytes]],
     data_files: list[str],
     at_home: dict[str, Path],
-    pickles: list[bytes],
+    call: tuple[str, list[bytes]],
     is_script_old: bool,
     is_confined: bool,
 ) -> Generator[_Probe, bytes, tuple[bytes, list[str]]]:
-    """`modules` have a path, an old text and a new one. Gives the job's order, and notices."""
-    program = Program(modules, data_files)
+    """`modules` have a path, an old text and a new one. `call` has its function's name, and its
+    pickles. Gives the job's order, and notices."""
+    program, (function, pickles) = Program(modules, data_files), call
+    program.check_options(function)
     edited = [
         it for name, it in modules.items() if it[1] != it[2] or (is_script_old and name == MAIN)
     ]
@@ -57,7 +59,7 @@ def probes(
     if new.problems:
         more = len(new.problems) - 1
         rest = f" (and {more} more)" if more else ""
-        raise ValueError(f"{new.problems[0]}{rest}. Run the fixed program itself instead")
+        raise ValueError(f"{new.problems[0]}{rest}. {ADVICE}")
     notices = [f"the client's values are kept for {_listed(new.kept)}"] if new.kept else []
     if old.failed and is_confined:
         notices.append(

@@ -36,6 +36,14 @@ _VIEWS = {"get", "setdefault", "pop", "values", "items"}
 _BUILTIN_VIEWS = {"getattr", "enumerate", "zip", "next", "iter", "list", "sorted", "reversed"}
 # These modules have functions that change their first argument.
 _IN_PLACE = {"heapq", "bisect", "random", "operator", "numpy"}
+_SETTERS = {
+    "filterwarnings",
+    "simplefilter",
+    "field_size_limit",
+    "add_type",
+    "load_dotenv",
+    "chdir",
+}
 # These keep a function, and do not call it.
 _WRAPPERS = {".partial", ".update_wrapper", ".options"}
 
@@ -65,6 +73,8 @@ class Flows:
         self.mentions = defaultdict[Statement, set[str]](set)
         # Of those, the ones that it does more with than call.
         self.handed = defaultdict[Statement, set[str]](set)
+        # The variables that it only writes in.
+        self.addressed = defaultdict[Statement, set[str]](set)
         self._edges = defaultdict[Node, set[Node]](set)
         # What each variable may be another name for, or be a part of.
         self._holds = defaultdict[str, set[str]](set)
@@ -334,6 +344,10 @@ class Flows:
             else f".{node.attr}"
         )
 
+    def variables_in(self, scope: Scope, part: ast.AST) -> set[str]:
+        nodes = [it for it in ast.walk(part) if isinstance(it, ast.Name | ast.Attribute)]
+        return {self._variable(scope, it) for it in nodes}
+
     def _is_module(self, scope: Scope, node: ast.AST) -> bool:
         if isinstance(node, ast.Attribute):
             return f".{node.attr}" in self.modules and self._is_module(scope, node.value)
@@ -413,6 +427,9 @@ class Flows:
         if word in ("setattr", "delattr", "__setattr__") and first and len(call.args) > 1:
             name = getattr(call.args[1], "value", None)
             self._store(statement, first, f".{name}" if type(name) is str else ANY_ATTRIBUTE)
+        elif self._is_setter(statement.scope, call) and _is_for_effect(statement.node, call):
+            library = self._library_of(statement.scope, call)
+            self.stores.append(Store(statement, set(), set(), ANY_ATTRIBUTE, library))
         elif not isinstance(call.func, ast.Attribute):
             pass
         elif word in _CHANGES and not self._is_module(statement.scope, call.func.value):
@@ -422,6 +439,13 @@ class Flows:
             is_module = self._is_module(statement.scope, call.func.value)
             if not is_module or self._library_of(statement.scope, call) in _IN_PLACE:
                 self._store(statement, first if is_module else call.func.value, UNKNOWN)
+
+    def _is_setter(self, scope: Scope, call: ast.Call) -> bool:
+        """Whether it is a library's function that makes a setting of the process."""
+        word, holder = last_word(call.func), getattr(call.func, "value", None)
+        is_function = not holder or self._is_module(scope, holder)
+        is_setter = word.startswith("set") or word in _SETTERS
+        return is_function and is_setter and bool(self._library_of(scope, call))
 
     def _store(self, statement: Statement, owner: ast.AST | None, step: str) -> None:
         scope, through = statement.scope, set[str]()
@@ -435,7 +459,7 @@ class Flows:
         owners, library = self._heads(scope, owner), self._library_of(scope, owner)
         self.stores.append(Store(statement, owners, through, step, library))
         # Its class may have a `__setitem__`.
-        self.mentions[statement] |= owners
+        self.addressed[statement] |= owners
         given: tuple[set[Node], set[Node]] = {(VALUE, statement)}, {(CODE, statement)}
         self._calls.append(_Call(statement, owners, set(), {"*": given}))
 

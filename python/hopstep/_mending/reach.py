@@ -9,7 +9,17 @@ from collections.abc import Iterable
 
 from hopstep._mending import statements
 from hopstep._mending.flows import VALUE, Flows, Node, Store, words_of
-from hopstep._mending.orders import CLIENT, IMPORT, MAYBE, UNKNOWN, Inputs, Needs, Reach, Write
+from hopstep._mending.orders import (
+    ANY_ITEM,
+    CLIENT,
+    IMPORT,
+    MAYBE,
+    UNKNOWN,
+    Inputs,
+    Needs,
+    Reach,
+    Write,
+)
 from hopstep._mending.statements import (
     FUNCTIONS,
     MAIN,
@@ -22,6 +32,7 @@ from hopstep._mending.statements import (
 
 # A worker's import has another command line.
 _COMMAND_LINE = {".argv", ".parse_args", ".parse_known_args"}
+ADVICE = "Run the fixed program itself instead"
 _ANY_MODULE = {".import_module", ".__import__"}
 
 
@@ -133,8 +144,9 @@ class Program:
 
     def _named_by(self, some: Iterable[Statement]) -> set[str]:
         # To import a function is not to call it.
-        lines = (it for it in some if not isinstance(it.node, ast.Import | ast.ImportFrom))
-        names = self._flows.aliases(self._mentioned(lines))
+        lines = [it for it in some if not isinstance(it.node, ast.Import | ast.ImportFrom)]
+        addressed = (self._flows.addressed[it] for it in lines)
+        names = self._flows.aliases(self._mentioned(lines).union(*addressed))
         return names.union(*(self._methods.get(it, ()) for it in names)) & self._bodies.keys()
 
     def needs(self, pickles: list[bytes]) -> Needs:
@@ -207,21 +219,7 @@ class Program:
     def reach(self, inputs: Inputs) -> Reach:
         flows, runners = self._flows, self._runners(inputs.modules)
         imported, client = runners[IMPORT], runners[CLIENT] | runners[MAYBE]
-        for store in [it for it in flows.stores if it.library and it.step != UNKNOWN]:
-            line = store.statement
-            # What a handler puts in a framework's object, such as a session, does not travel.
-            may_travel = store.library in sys.stdlib_module_names or not line.scope.function
-            is_run = line in imported or (may_travel and line in runners[CLIENT])
-            if is_run and self._is_affected(line) and ".path" not in store.owners:
-                raise ValueError(
-                    f"the fix changes what {self._line(line)} sets in a library or the "
-                    "environment, and the job has the client's. Run the fixed program instead"
-                )
-        if names := _COMMAND_LINE & self._mentioned(self._edited & imported):
-            raise ValueError(
-                f"the fix changes code that uses {min(names)[1:]} during an import, and the "
-                "client's command line is not kept. Run the fixed program itself instead"
-            )
+        self._check_settings(imported, runners[CLIENT])
         of_process = flows.spread(self._mentioning(_COMMAND_LINE) | self._naming(inputs.variables))
         outside = flows.spread(it for it in self._old if _is_at(it, inputs.lines))
         writes = [
@@ -258,6 +256,52 @@ class Program:
             newly_read,
         )
 
+    def _check_settings(self, imported: set[Statement], client: set[Statement]) -> None:
+        """Those of the process travel apart from the modules' values, and cannot be merged."""
+        if names := _COMMAND_LINE & self._mentioned(self._edited & imported):
+            raise ValueError(
+                f"the fix changes code that uses {min(names)[1:]} during an import, and the "
+                f"client's command line is not kept. {ADVICE}"
+            )
+        stores = [it for it in self._flows.stores if it.library and it.step != UNKNOWN]
+        # A worker's import overwrites these, and nothing else of the client's has.
+        variables = [it for it in stores if ".environ" in it.owners and it.step != ANY_ITEM]
+        renewed = {it.step for it in variables if self._is_assignment(it.statement)}
+        renewed -= {it.step for it in variables if it.statement in client}
+        for store in [it for it in stores if it.step not in renewed and ".path" not in it.owners]:
+            line = store.statement
+            # What a handler puts in a framework's object, such as a session, does not travel.
+            may_travel = store.library in sys.stdlib_module_names or not line.scope.function
+            if self._is_affected(line) and (line in imported or (may_travel and line in client)):
+                raise ValueError(
+                    f"the fix changes what {self._line(line)} sets in a library or the "
+                    f"environment, and the job has the client's. {ADVICE}"
+                )
+
+    def _is_assignment(self, statement: Statement) -> bool:
+        is_certain = not (statement.guards or statement.scope.outer)
+        return is_certain and statement in self._new and isinstance(statement.node, ast.Assign)
+
+    def check_options(self, function: str) -> None:
+        """The job keeps those that its function had."""
+        olds, news = (self._options(function, it) for it in (self._old, self._new))
+        read = {name for _, names in olds | news for name in names}
+        if olds != news or any(map(self._is_affected, read)):
+            raise ValueError(
+                f"the fix changes the options of {function}, and the job keeps its own. {ADVICE}"
+            )
+
+    def _options(self, function: str, side: set[Statement]) -> set[tuple[str, frozenset[str]]]:
+        found = set()
+        for it in [it for it in side if _defines(it, function)]:
+            calls = [node for node in it.nodes() if isinstance(node, ast.Call)]
+            for option in [
+                k for call in calls if last_word(call) == "remote" for k in call.keywords
+            ]:
+                names = self._flows.variables_in(it.scope, option)
+                found.add((ast.dump(option), frozenset(names)))
+        return found
+
     def _mentioned(self, some: Iterable[Statement]) -> set[str]:
         return set[str]().union(*(self._flows.mentions[it] for it in some))
 
@@ -293,6 +337,13 @@ def _texts_of(some: list[Statement]) -> list[str]:
 
 def _variables(nodes: set[Node]) -> frozenset[str]:
     return words_of(it for kind, it in nodes if kind == VALUE and isinstance(it, str))
+
+
+def _defines(statement: Statement, function: str) -> bool:
+    """As `@remote(...)` does, or `remote(...)(function)`."""
+    if isinstance(statement.node, ast.Assign):
+        return function in map(last_word, statement.nodes())
+    return getattr(statement.node, "name", None) == function
 
 
 def _is_declaration(statement: Statement) -> bool:

@@ -2,7 +2,7 @@
 //!
 //! `hopstep._mending` decides what the client's state keeps beside the fix. Its probes and its order travel in the bundle.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -26,6 +26,8 @@ const OLD_SCRIPT_MARK: &str = "HOPSTEP_MENDED_SCRIPT";
 /// Among its files.
 const ORDER: &str = "/.hopstep/order";
 const UNDO: &str = "/.hopstep/undo";
+/// The search of the folder for data files goes no deeper once it has met so many.
+const MOST_LISTED: usize = 100_000;
 /// The pickle of `((), {}, ())`.
 const NO_ARGUMENTS: &[u8] = b"\x80\x05)})\x87.";
 
@@ -86,6 +88,7 @@ pub fn mend(failed: &FailedCall, folder: &Path, prober: Prober) -> Result<Mended
 
     let mut at_home = beside_modules(&new, &folder);
     let taken = take_files(&mut new, &folder, &mut at_home)?;
+    at_home.retain(|path, _| new.modules.values().all(|it| it.path != *path));
     let mut notices = vec![match taken.is_empty() {
         true => format!("no file in {} differs from the job's", folder.display()),
         false => format!("taken from {}: {}", folder.display(), taken.join(", ")),
@@ -149,8 +152,10 @@ fn begin_check(
         _ => None,
     });
     let pickles = groups.chain(values).chain([&failed.call.args.bytes]).map(|it| PyBytes::new(py, it));
-    let pickles = Vec::from_iter(pickles);
-    let arguments = (BTreeMap::from_iter(texts), data_files, at_home, pickles, is_script_old, is_confined);
+    let group = failed.blobs.iter().find(|it| it.id == failed.call.function.group);
+    let function = group.and_then(|it| it.functions.get(failed.call.function.index as usize));
+    let call = (function.map_or("", String::as_str), Vec::from_iter(pickles));
+    let arguments = (BTreeMap::from_iter(texts), data_files, at_home, call, is_script_old, is_confined);
     Ok(py.import("hopstep._mending.check")?.call_method1("probes", arguments)?.unbind())
 }
 
@@ -194,25 +199,38 @@ fn probe(failed: &FailedCall, code: Blob, has_arguments: bool, node: Option<Stri
 /// By the client's path: the folder's version of each file that tasks read there, as it did not travel.
 type AtHome = BTreeMap<OsString, PathBuf>;
 
-/// Those that lie beside a top-level module, and that the code names.
+/// Those that lie beside a top-level module or below, and that the code names.
 fn beside_modules(bundle: &Bundle, folder: &Path) -> AtHome {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-.".contains(byte);
     let texts = Vec::from_iter(bundle.modules.values().filter_map(|it| it.text.as_ref()));
+    let words = BTreeSet::from_iter(texts.iter().flat_map(|it| it.split(|byte| !is_plain(byte))));
+    let is_named = |name: &[u8]| match name.iter().all(is_plain) {
+        true => words.contains(name),
+        false => texts.iter().any(|it| memchr::memmem::find(it, name).is_some()),
+    };
+    let shipped = BTreeSet::from_iter(bundle.files().map(|(path, _)| path));
     let tops = bundle.modules.iter().filter(|(name, _)| !name.contains('.'));
     let mut found = AtHome::new();
     for root in BTreeSet::from_iter(tops.filter_map(|(_, it)| it.package().unwrap_or(it.path()).parent())) {
-        let theirs = root
-            .ancestors()
-            .filter_map(|it| std::fs::read_dir(folder.join(root.strip_prefix(it).ok()?)).ok());
-        for file in theirs.last().into_iter().flatten().flatten() {
-            let (name, file) = (file.file_name(), file.path());
-            let is_named = texts.iter().any(|it| memchr::memmem::find(it, name.as_encoded_bytes()).is_some());
-            let path = root.join(name).into_os_string();
-            if is_named
-                && file.is_file()
-                && file.extension().is_some_and(|it| it != "py")
-                && !bundle.extras.files.contains_key(&path)
-            {
-                found.insert(path, file);
+        let theirs = root.ancestors().filter_map(|it| Some(folder.join(root.strip_prefix(it).ok()?)));
+        let mut unread =
+            VecDeque::from_iter(theirs.filter(|it| it.is_dir()).last().map(|it| (it, root.to_owned())));
+        let mut listed = 0;
+        while let Some((theirs, ours)) = unread.pop_front().filter(|_| listed < MOST_LISTED) {
+            for entry in std::fs::read_dir(theirs).into_iter().flatten().flatten() {
+                let (name, file) = (entry.file_name(), entry.path());
+                let (path, name) = (ours.join(&name), name.as_encoded_bytes());
+                listed += 1;
+                if entry.file_type().is_ok_and(|it| it.is_dir()) {
+                    let is_tools = name.starts_with(b".") || file.join("pyvenv.cfg").exists();
+                    unread.extend((!is_tools).then_some((file, path)));
+                } else if name.contains(&b'.')
+                    && is_named(name)
+                    && file.is_file()
+                    && !shipped.contains(&*path)
+                {
+                    found.insert(path.into(), file);
+                }
             }
         }
     }

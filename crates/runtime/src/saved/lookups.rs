@@ -110,6 +110,10 @@ fn retry(
     }
     let refusal = not_retriable(job, Some(row.state));
     let (mut new, bundle) = match (step, call) {
+        (RetryStep::Run(Some(_)), _) if let Some(new) = row.retried_as => {
+            let why = format!("job {job} has been retried meanwhile, as job {new}, so this code is not used");
+            return Some(Answer::Refused(why));
+        }
         _ if let Some(new) = row.retried_as => return Some(Answer::Retried(new)),
         _ if let Some(why) = refusal => return Some(Answer::Refused(why)),
         (RetryStep::Check { .. }, call) if is_kept => {
