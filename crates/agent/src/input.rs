@@ -129,7 +129,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Armed { token, refusal } => halt::take_armed(rt, token, refusal),
         AgentMessage::Stored { job, arbiters } => stored::take_stored(rt, from, job, arbiters),
         AgentMessage::FollowedInStore { job, object, arbiter, is_followed } => {
-            rt.agent.stored.hear(job, object, arbiter, is_followed)
+            stored::take_announcement(rt, job, object, arbiter, is_followed)
         }
         AgentMessage::Claim { claim, object, is_for_store } => {
             claims::arbitrate(rt, Claimant { peer: from, claim, is_for_store }, object)
@@ -198,6 +198,9 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Remark { ticket, remark } => subscriptions::remarks::pass_on(rt, ticket, remark),
         FromTracer::Answer { id, answer } => stops::take_answer(rt, id, answer),
         FromTracer::CatchSeen { session, catch } => notify(rt, session, Notice::CatchSeen(catch)),
+        FromTracer::CatchPassed { session, catch, why } => {
+            notify(rt, session, Notice::CatchPassed(catch, None, why))
+        }
         FromTracer::CatchFailed { session, catch, error } => {
             notify(rt, session, Notice::CatchFailed(catch, error))
         }

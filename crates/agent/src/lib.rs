@@ -60,6 +60,8 @@ pub struct Agent {
     unheard: FxHashMap<JobId, String>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
+    /// For those that have gone on with another of a task's results: that result, and its arbiter, who decides for all.
+    handed_on: FxHashMap<(PeerId, StepId), (ObjectId, PeerId)>,
     /// Steps that wait for `Armed`, and the workers that they come from.
     arming: FxHashMap<(PeerId, StepId), WorkerId>,
     /// Steps into saved jobs that are on their way here.

@@ -32,6 +32,9 @@ pub enum Error {
     /// The step's target runs on, as a copy of it is running too, and cannot stand still.
     #[error("{0}")]
     Duplicated(String),
+    /// Another step or a pause has come to the step's task first.
+    #[error("{0}")]
+    Overtaken(String),
     /// The time is up, and this is what is awaited. A step stays armed.
     #[error("{0}")]
     StillWaiting(String),

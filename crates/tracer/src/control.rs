@@ -133,7 +133,7 @@ pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason)
 impl State {
     pub fn halt(&mut self, strand: Strand, step: StepId, reason: Reason) {
         self.within(strand, |state| {
-            state.abandon_step(strand.thread, Some(step), StepError::Invalid, "the task was paused first");
+            state.abandon_step(strand.thread, Some(step), StepError::Overtaken, "the task was paused first");
             state.set_mode(strand.thread, Mode::Halt { step, reason });
         });
         halt_soon_in_place(strand.thread, step);

@@ -76,6 +76,22 @@ impl State {
         matters
     }
 
+    /// The thread cannot stop inside one of hopstep's own calls, so the session is told of a breakpoint there.
+    fn report_unseen(&mut self, me: ThreadHandle, code: usize, line: u32, function: &str) {
+        let Some(ticket) = self.threads.get(&me).filter(|_| !self.is_muted(me)).map(|it| it.ticket) else {
+            return;
+        };
+        if let Some(session) = self.attempts[&ticket].session.and_then(|id| self.sessions.get_mut(&id))
+            && session.sites.get(&code).is_some_and(|sites| sites.has_line(line))
+            && !std::mem::replace(&mut session.knows_of_unseen, true)
+        {
+            let why = format!(
+                "a breakpoint in {function} has been passed, as hopstep called that code to pickle or load a value"
+            );
+            state::cannot_stop(ticket, why);
+        }
+    }
+
     /// Whether any thread could need this event, at this place in this code.
     pub fn wants(&self, code: usize, event: Event) -> bool {
         self.may_have_site(code, event)
@@ -104,10 +120,18 @@ pub(crate) fn dispatch(
             return Ok(());
         };
         breakpoints::bind(&frame)?;
-        if is_unseen() || !frame.is_shown()? {
+        let me = ThreadHandle::current(py);
+        if is_unseen() {
+            if let Event::Line(line) = event
+                && frame.code().origin()? == Origin::User
+            {
+                let function = frame.code().name()?;
+                state::with(|state| state.report_unseen(me, code, line, &function));
+            }
+            return Ok(());
+        } else if !frame.is_shown()? {
             return Ok(());
         }
-        let me = ThreadHandle::current(py);
         state::with(|state| {
             if !state.threads.contains_key(&me) && state.is_stray() {
                 state.adopt(me, state.may_have_site(code, event));
@@ -179,17 +203,16 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
     }
     // Other threads ran while a condition was tested, so the thread may have been paused or redirected.
     stop::park(py)?;
-    match state::with(|state| landing(state)) {
-        // Under `debug -m`, import hooks and the module's packages run before its own first line.
-        Some(Reason::Entry) if frame.is_loading()? => Ok(()),
-        Some(Reason::Entry) => {
-            pause_on(py, line, Reason::Entry)?;
-            let is_stepping = state::with(|state| state.threads.get(&me)?.mode.step()).is_some();
-            pause_for(py, hit.filter(|_| !is_stepping))
-        }
-        Some(reason) => pause_on(py, line, reason),
-        None => pause_for(py, hit),
+    let Some((reason, step)) = state::with(|state| Some((landing(state)?, state.step_of(me)))) else {
+        return pause_for(py, hit);
+    };
+    let is_entry = reason == Reason::Entry;
+    // Under `debug -m`, import hooks and the module's packages run before its own first line.
+    if is_entry && frame.is_loading()? {
+        return Ok(());
     }
+    scene_on(py, line)?.map_or(Ok(()), |scene| stop::land_here(py, scene, reason, step))?;
+    pause_for(py, hit.filter(|_| is_entry && state::with(|state| state.step_of(me)).is_none()))
 }
 
 /// A loop on one line is one statement, but a condition may hold at only one of its turns.
@@ -202,15 +225,14 @@ fn on_jump(py: Python<'_>, frame: &Live<'_>) -> PyResult<()> {
 
 fn pause_for(py: Python<'_>, hit: Option<Hit>) -> PyResult<()> {
     let hit = hit.filter(|_| !state::with(|state| state.gives_way(ThreadHandle::current(py))));
-    hit.map_or(Ok(()), |hit| pause_on(py, hit.line, Reason::Breakpoint(hit.ids)))
+    let Some(Hit { ids, line }) = hit else { return Ok(()) };
+    scene_on(py, line)?.map_or(Ok(()), |scene| stop::break_here(py, scene, Reason::Breakpoint(ids)))
 }
 
-fn pause_on(py: Python<'_>, line: u32, reason: Reason) -> PyResult<()> {
-    let me = ThreadHandle::current(py);
-    let step = state::with(|state| state.threads.get(&me)?.mode.step());
-    let Some(mut scene) = Scene::of_thread(py, me)? else { return Ok(()) };
-    scene.show_line(line);
-    stop::pause_here(py, scene, reason, step)
+fn scene_on(py: Python<'_>, line: u32) -> PyResult<Option<Scene>> {
+    let mut scene = Scene::of_thread(py, ThreadHandle::current(py))?;
+    scene.iter_mut().for_each(|scene| scene.show_line(line));
+    Ok(scene)
 }
 
 /// With no `value`, the frame has raised. True if the thread paused, and has now been resumed.
@@ -256,7 +278,7 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, value: Option<&Bound<'_, PyAny>>)
         Some(_) if stride == Stride::Finish && value.is_some() => {
             let Some(mut scene) = Scene::new(py, callers, Stage::InLine)? else { return Ok(false) };
             value.inspect(|value| scene.show_outcome(RETURNED, value));
-            return stop::pause_here(py, scene, Reason::Step, Some(step)).map(|()| true);
+            return stop::land_here(py, scene, Reason::Step, Some(step)).map(|()| true);
         }
         Some(caller) => {
             let stride = if matches!(stride, Stride::Step { .. }) { stride } else { Stride::Next };

@@ -75,7 +75,7 @@ fn begin(
         // A pause that came while the task was loading lands where an `into` would.
         let halt = state.halt_of(me).map(|(step, reason)| (Some(step), reason));
         if let Some((step, reason)) = halt.or(stop) {
-            state.abandon_step(me, step, StepError::Invalid, "another step stopped the task first");
+            state.abandon_step(me, step, StepError::Overtaken, "another step stopped the task first");
             state.set_mode(me, Mode::Entry { code, step, reason });
         }
     });
@@ -365,7 +365,8 @@ fn waited(py: Python<'_>, ticket: Ticket, landed: Option<StepId>) -> PyResult<()
         halt
     };
     match Scene::of_thread(py, me)? {
-        Some(scene) => stop::pause_here(py, scene, reason, Some(step)),
+        Some(scene) if landed.is_some() => stop::pause_here(py, scene, reason, Some(step)),
+        Some(scene) => stop::land_here(py, scene, reason, Some(step)),
         None if methods::is_serving() => methods::halt_reader(py, ticket, step, reason),
         // No frame here is the user's, as when an executor's thread calls `get`. The task's own thread stands in.
         // It is paused at once, as the value that it waits for is about to wake it.
@@ -387,11 +388,10 @@ pub fn breakpoint(py: Python<'_>) -> PyResult<()> {
     contained(py, || {
         let me = ThreadHandle::current(py);
         stop::park(py)?;
-        let step = state::with(|state| {
-            Some(state.threads.get(&me)?.mode.step()).filter(|_| !state.is_muted(me) && !state.gives_way(me))
-        });
-        let Some(step) = step else { return Ok(()) };
-        Scene::of_thread(py, me)?.map_or(Ok(()), |scene| stop::pause_here(py, scene, Reason::Hardcoded, step))
+        if state::with(|state| state.is_muted(me) || state.gives_way(me)) {
+            return Ok(());
+        }
+        Scene::of_thread(py, me)?.map_or(Ok(()), |scene| stop::break_here(py, scene, Reason::Hardcoded))
     })
 }
 

@@ -85,6 +85,11 @@ impl Sites {
                     outline if outline.is_empty() && likeness == Likeness::File => Fit::Same,
                     outline => match outline.find(anchor) {
                         Fit::Changed | Fit::Absent if is_later_edit(outline, anchor) => Fit::Same,
+                        Fit::Moved { .. }
+                            if likeness != Likeness::File && outline.is_nearer_a_namesake(anchor) =>
+                        {
+                            Fit::Changed
+                        }
                         fit => fit,
                     },
                 },

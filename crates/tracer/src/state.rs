@@ -55,6 +55,8 @@ pub(crate) struct Session {
     pub reported: FxHashSet<(u32, bool)>,
     /// It has been told that a stray has passed one of these breakpoints.
     pub knows_of_stray: bool,
+    /// The same, for code that hopstep itself has called.
+    pub knows_of_unseen: bool,
 }
 
 pub(crate) struct Attempt {
@@ -152,6 +154,7 @@ impl State {
             lined: Vec::new(),
             reported: FxHashSet::default(),
             knows_of_stray: false,
+            knows_of_unseen: false,
         };
         let old = self.sessions.insert(session, fresh);
         self.discard(old);
@@ -194,6 +197,10 @@ impl State {
 
     pub fn is_scripts_side_thread(&self, thread: ThreadHandle) -> bool {
         self.attempts.get(&Ticket::CLIENT).is_some_and(|script| script.main != thread)
+    }
+
+    pub fn step_of(&self, thread: ThreadHandle) -> Option<StepId> {
+        self.threads.get(&thread)?.mode.step()
     }
 
     /// The pause that the thread has been asked for, if it has not yet landed.

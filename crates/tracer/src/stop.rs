@@ -128,7 +128,7 @@ impl State {
                 }
                 _ => Mode::Run,
             };
-            state.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
+            state.abandon_step(handle, step, StepError::Overtaken, "another step stopped the task first");
             interrupted
         });
         self.end_entry(ticket, step);
@@ -183,6 +183,24 @@ impl State {
 pub(crate) fn pause_here(py: Python<'_>, scene: Scene, reason: Reason, step: Option<StepId>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     state::with(|state| state.pause(me, scene, reason, step, Held::default()));
+    park(py)
+}
+
+/// As `pause_here`, unless the step is no longer the thread's. Another thread may have landed it while the scene
+/// was read, and the engineer may have taken the next step since.
+pub(crate) fn land_here(py: Python<'_>, scene: Scene, reason: Reason, step: Option<StepId>) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    state::with(|state| match state.step_of(me) == step {
+        true => state.pause(me, scene, reason, step, Held::default()),
+        false => state.discard(scene),
+    });
+    park(py)
+}
+
+/// As `pause_here`, for a stop that cuts short whichever step the thread has by now.
+pub(crate) fn break_here(py: Python<'_>, scene: Scene, reason: Reason) -> PyResult<()> {
+    let me = ThreadHandle::current(py);
+    state::with(|state| state.pause(me, scene, reason, state.step_of(me), Held::default()));
     park(py)
 }
 

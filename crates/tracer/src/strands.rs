@@ -105,7 +105,7 @@ impl State {
                 state.abandon_step(
                     thread,
                     None,
-                    StepError::Invalid,
+                    StepError::Overtaken,
                     "a later step is in the same event loop",
                 );
                 state.set_mode(thread, mode);

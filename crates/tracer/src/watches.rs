@@ -63,6 +63,7 @@ struct Kept {
     /// For a line, by the address of the code.
     sites: FxHashMap<usize, Arc<Sites>>,
     prune_at: usize,
+    has_told_of_blindness: bool,
 }
 
 #[derive(Clone)]
@@ -174,7 +175,12 @@ fn keep(py: Python<'_>, order: &(PeerId, Catch)) -> PyResult<Option<Order>> {
         return Ok(None);
     }
     let order = Arc::new(order.clone());
-    WATCHES.lock().catches.push(Kept { order: order.clone(), sites: FxHashMap::default(), prune_at: 0 });
+    WATCHES.lock().catches.push(Kept {
+        order: order.clone(),
+        sites: FxHashMap::default(),
+        prune_at: 0,
+        has_told_of_blindness: false,
+    });
     watching::note_new_catch(py).map(|()| Some(order))
 }
 
@@ -250,8 +256,25 @@ fn own(py: Python<'_>) -> Option<Watched> {
     } else if let Key::Call(_) = key {
         return None;
     }
-    let host = host().filter(|_| is_programs_thread())?;
-    watches.attempts.values().find(|it| runs_one_task() || host.threads(py, it.ticket).contains(&me)).cloned()
+    let (host, takes_all) = (host()?, is_programs_thread() && runs_one_task());
+    watches.attempts.values().find(|it| takes_all || host.threads(py, it.ticket).contains(&me)).cloned()
+}
+
+/// For as long as `why` lasts, only the calling thread is watched, or none is. Each catch's session is told once.
+pub(crate) fn report_blindness(py: Python<'_>, is_own_watched: bool, why: &str) {
+    let (me, Some(host)) = (ThreadHandle::current(py), host()) else { return };
+    let mut watches = WATCHES.lock();
+    let Watches { catches, attempts, .. } = &mut *watches;
+    for kept in catches.iter_mut().filter(|it| !it.has_told_of_blindness) {
+        let misses = |it: &Watched| {
+            it.orders.iter().any(|order| Arc::ptr_eq(order, &kept.order))
+                && (!is_own_watched || host.threads(py, it.ticket) != [me])
+        };
+        if attempts.values().any(misses) {
+            kept.has_told_of_blindness = true;
+            send(FromTracer::CatchPassed { session: kept.order.0, catch: kept.order.1.id, why: why.into() });
+        }
+    }
 }
 
 /// Counts a line of the calling thread that a catch has made an event of.

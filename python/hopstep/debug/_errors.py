@@ -64,3 +64,7 @@ class SessionClosed(DebugError):
 
 class SharedActor(AmbiguousTarget):
     """The step's target is an actor that others use, which never stops. It runs as usual."""
+
+
+class StepOvertaken(AmbiguousTarget, ValueError):
+    """Another step or a `pause` has come to the task first, and has its stop."""

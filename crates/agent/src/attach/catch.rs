@@ -24,6 +24,8 @@ pub struct Catching {
     is_seen: bool,
     /// The session has left a match unanswered, so nothing more is held for it until it speaks.
     is_suspended: bool,
+    /// The session has been told that it has passed a task of another session's, and one while suspended.
+    has_told: [bool; 2],
     /// Those that keep it until they are told of its end.
     workers: BTreeSet<WorkerId>,
 }
@@ -49,7 +51,15 @@ pub(crate) fn set_catches(
         let mut catching = known.unwrap_or_else(|| {
             let serial = if catch.lives_in_workers() { rt.next_serial() } else { 0 };
             let (catch, workers) = (Catch { serial, ..catch }, BTreeSet::new());
-            Catching { session, catch, only: None, is_seen: false, is_suspended: false, workers }
+            Catching {
+                session,
+                catch,
+                only: None,
+                is_seen: false,
+                is_suspended: false,
+                has_told: [false; 2],
+                workers,
+            }
         });
         if !catching.is_seen && rt.blobs.function_names().any(|name| *name == catching.catch.place) {
             catching.is_seen = true;
@@ -112,6 +122,7 @@ pub(crate) fn tests_for(
     if rt.agent.catches.is_empty() {
         return Vec::new();
     }
+    report_passes(rt, ticket);
     let mut tests = catches_for(rt, ticket);
     for (session, catch) in &tests {
         let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
@@ -127,13 +138,39 @@ pub(crate) fn tests_for(
     tests
 }
 
+/// For an attempt that is about to start: tells of the catches that would have tested it, and cannot.
+pub(crate) fn report_passes(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let (holder, task) = (rt.executor[&ticket].debug.session(), rt.executor[&ticket].spec.call.task);
+    for index in 0..rt.agent.catches.len() {
+        let Catching { session, ref catch, is_suspended, has_told, .. } = rt.agent.catches[index];
+        let (id, is_anothers) = (catch.id, holder.is_some_and(|it| it != session));
+        let (reason, why) = match is_anothers {
+            true => (0, "another session is debugging them"),
+            false => (1, "the session has been out of touch with a node"),
+        };
+        if (is_anothers || is_suspended)
+            && !has_told[reason]
+            && function_of(rt, ticket).is_some_and(|it| catch.may_name(it))
+        {
+            rt.agent.catches[index].has_told[reason] = true;
+            notify(rt, session, Notice::CatchPassed(id, Some(task), why.into()));
+        }
+    }
+}
+
+fn function_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&str> {
+    let call = &rt.executor[&ticket].spec.call;
+    match call.options.actor() {
+        Some(Part::Life(_)) => None,
+        Some(Part::Method(_)) => Some(crate::actors::bare_method_name(call)),
+        None => Some(rt.blobs.function_name(call)),
+    }
+}
+
 /// The catches that may yet take this attempt.
 pub(crate) fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> {
-    let attempt = &rt.executor[&ticket];
-    let function = match attempt.spec.call.options.actor() {
-        Some(Part::Life(_)) => return Vec::new(),
-        Some(Part::Method(_)) => crate::actors::bare_method_name(&attempt.spec.call),
-        None => rt.blobs.function_name(&attempt.spec.call),
+    let (attempt, Some(function)) = (&rt.executor[&ticket], function_of(rt, ticket)) else {
+        return Vec::new();
     };
     // An actor's other callers would wait behind a stop.
     let may_stop = |session| {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Reason, StepId, Token, may_claim_when_loaded};
+use hopstep_protocol::debug::{
+    AgentMessage, Progress, Reason, StepError, StepId, Token, may_claim_when_loaded,
+};
 use hopstep_protocol::peer::Resolved;
 use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
@@ -13,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::marking;
 use crate::runtime::{Alarm, Attempt, Host};
-use crate::send::{cancel_alarm, fail_step, report_waiting, set_alarm, tell_agent};
+use crate::send::{cancel_alarm, fail_step, report, report_waiting, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt};
 use crate::steps::halt::{Refusal, too_late};
 use crate::steps::{follow, halt, stops, stored};
@@ -183,17 +185,43 @@ pub(crate) fn arbitrate(rt: &mut Runtime<impl Host>, claimant: Claimant, id: Obj
     let successor = object.and_then(|object| object.debug.arbiter()).filter(|it| *it != rt.me);
     // This also ends a claim that would go round in a ring.
     let token = note_read(rt, id);
+    if let Some(token) = token
+        && let Some(&(stored, arbiter)) = rt.agent.handed_on.get(&(token.route.session, token.step))
+        && !(claimant.is_for_store && claimant.peer == arbiter)
+    {
+        return refer(rt, claimant, id, token, (stored, arbiter));
+    }
     match successor.filter(|_| token.is_none()) {
         Some(successor) => claim(rt, vec![(id, successor)], Reader::Peer(claimant, id)),
         None => answer_claim(rt, claimant, id, token),
     }
 }
 
+/// The step has gone to the store with another result, and only that one's arbiter may now give it out.
+fn refer(
+    rt: &mut Runtime<impl Host>,
+    claimant: Claimant,
+    id: ObjectId,
+    token: Token,
+    heir: (ObjectId, PeerId),
+) {
+    let given_up = rt.agent.followed.get(&(token.route.session, token.step)).map_or(0, Vec::len);
+    follow::unfollow(rt, token.route.session, token.step);
+    if claimant.is_for_store {
+        let why = "the task's results have gone to several saved jobs: follow one of its refs";
+        fail_step(rt, token, StepError::TaskFinished, why);
+        return answer_claim(rt, claimant, id, None);
+    }
+    // So the step still ends if that result has been dropped.
+    (0..given_up).for_each(|_| report(rt, token, Progress::DroppedUnread));
+    claim(rt, vec![heir], Reader::Peer(claimant, id));
+}
+
 fn answer_claim(rt: &mut Runtime<impl Host>, claimant: Claimant, id: ObjectId, token: Option<Token>) {
     let Claimant { peer: reader, claim, is_for_store } = claimant;
     if let Some(token) = token {
         match is_for_store {
-            true => follow::hand_on(rt, token, id),
+            true => follow::hand_on(rt, token, id, reader),
             false => follow::unfollow(rt, token.route.session, token.step),
         }
         // Saving is not reading, and the copies that name this peer may yet be read.
@@ -252,6 +280,19 @@ pub(crate) fn claims_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
     // If it lives, it must not take a later reader for the first.
     claim(rt, readable, Reader::Unknown);
+}
+
+/// The value came here with no arbiter, and this peer has only now heard that it is followed.
+pub(crate) fn claim_late(rt: &mut Runtime<impl Host>, id: ObjectId, arbiter: PeerId) {
+    let Some(object) = rt.objects.debug_mut(id).filter(|it| it.outcome.is_some()) else { return };
+    let it = &object.debug;
+    match it.arbiter().is_none() && !it.is_loose_copy {
+        true if it.handed_out || it.has_loose_copies || it.loose_arguments > 0 => {
+            claim(rt, vec![(id, arbiter)], Reader::Unknown)
+        }
+        true => object.debug.watch_mut().arbiter = Some(arbiter),
+        false => {}
+    }
 }
 
 /// Those that have yet to answer a reader which the step is in, or has been given to.

@@ -241,16 +241,19 @@ pub(crate) fn unfollow(rt: &mut Runtime<impl Host>, session: PeerId, step: StepI
     for id in rt.agent.followed.remove(&(session, step)).unwrap_or_default() {
         rt.objects.change_debug(id, |object| object.debug.watch_mut().token = None);
     }
+    rt.agent.handed_on.remove(&(session, step));
     stored::unfollow_stored(rt, session, step);
 }
 
 /// The step goes with this result to its next arbiter, and stays armed on the task's others.
-pub(crate) fn hand_on(rt: &mut Runtime<impl Host>, token: Token, id: ObjectId) {
+pub(crate) fn hand_on(rt: &mut Runtime<impl Host>, token: Token, id: ObjectId, to: PeerId) {
     let (session, step) = (token.route.session, token.step);
     let Some(objects) = rt.agent.followed.get_mut(&(session, step)) else { return };
     objects.retain(|other| *other != id);
     if objects.is_empty() {
         unfollow(rt, session, step);
+    } else if to != rt.me {
+        rt.agent.handed_on.insert((session, step), (id, to));
     }
 }
 

@@ -253,7 +253,7 @@ pub(crate) fn await_landing(rt: &mut Runtime<impl Host>, ticket: Ticket, token: 
 
 fn displace(rt: &mut Runtime<impl Host>, earlier: Option<Token>, by: Token) {
     if let Some(earlier) = earlier.filter(|earlier| earlier.step != by.step) {
-        fail_step(rt, earlier, StepError::Invalid, "a later step is to stop the same task");
+        fail_step(rt, earlier, StepError::Overtaken, "a later step is to stop the same task");
     }
 }
 

@@ -32,7 +32,7 @@ pub(crate) fn await_job(rt: &mut Runtime<impl Host>, job: JobId, halt: Halt) {
     if subscriptions::subscribe(rt, halt.token.route)
         && let Some(other) = rt.agent.coming_jobs.insert(job, halt)
     {
-        fail_step(rt, other.token, StepError::Invalid, "a later step is to stop the same job");
+        fail_step(rt, other.token, StepError::Overtaken, "a later step is to stop the same job");
     }
 }
 

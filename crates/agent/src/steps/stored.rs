@@ -48,6 +48,20 @@ impl Stored {
     }
 }
 
+/// A node that has just joined can read from the store before the arbiter has heard of it.
+pub(crate) fn take_announcement(
+    rt: &mut Runtime<impl Host>,
+    job: JobId,
+    id: ObjectId,
+    arbiter: PeerId,
+    is_followed: bool,
+) {
+    rt.agent.stored.hear(job, id, arbiter, is_followed);
+    if is_followed {
+        claims::claim_late(rt, id, arbiter);
+    }
+}
+
 /// `to` is about to take these out of the store.
 pub(crate) fn lend_beside_store(rt: &mut Runtime<impl Host>, to: PeerId, job: JobId, objects: Vec<ObjectId>) {
     let unread = objects.into_iter().filter_map(|id| Some((id, rt.objects.get(&id)?.debug.arbiter()?)));

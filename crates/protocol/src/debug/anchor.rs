@@ -1,10 +1,16 @@
 //! Finds the line that an engineer pointed at in the text that a task runs, which may be another version of the file.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
 type Digest = [u8; 8];
+/// A line's scope and text.
+type Words = (Option<Digest>, Digest);
+
+/// So many lines of each tell two files apart.
+const MOST_TELLING: usize = 16;
 
 /// A line of the engineer's file, named by its function and its text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +27,8 @@ pub struct Anchor {
     pub read: Option<(String, SystemTime)>,
     /// The engineer's other files of that name. A task that runs one of those does not run this one.
     namesakes: Vec<Digest>,
+    /// For each of those that has the statement too: some lines that only this file has, and some that only that has.
+    rivals: Vec<[Vec<Words>; 2]>,
 }
 
 /// Where an anchor is in some text.
@@ -110,6 +118,11 @@ impl Outline {
             depth,
             read: None,
             namesakes: namesakes.iter().map(|other| other.file).collect(),
+            rivals: namesakes
+                .iter()
+                .filter(|other| !other.alike(&line).is_empty())
+                .map(|other| [self.lacked_by(other), other.lacked_by(self)])
+                .collect(),
         })
     }
 
@@ -128,6 +141,30 @@ impl Outline {
             None if anchor.line.scope.is_some() && self.beside(&anchor.line).next().is_some() => Fit::Changed,
             None => Fit::Absent,
         }
+    }
+
+    /// Whether this is more like another of the engineer's files, which has the statement too, than like the anchor's.
+    pub fn is_nearer_a_namesake(&self, anchor: &Anchor) -> bool {
+        let words = self.words();
+        anchor.rivals.iter().any(|sides| {
+            let [(own, not_own), (its, not_its)] = sides.each_ref().map(|lines| {
+                let found = lines.iter().filter(|it| words.contains(it)).count();
+                (found, lines.len() - found)
+            });
+            its + not_own > own + not_its
+        })
+    }
+
+    fn words(&self) -> BTreeSet<Words> {
+        self.lines.iter().map(|line| (line.scope, line.text)).collect()
+    }
+
+    /// In the order of their digests, so they come from all over the file.
+    fn lacked_by(&self, other: &Self) -> Vec<Words> {
+        let mut lines = Vec::from_iter(&self.words() - &other.words());
+        lines.sort_unstable_by_key(|(_, text)| *text);
+        lines.truncate(MOST_TELLING);
+        lines
     }
 
     fn beside(&self, line: &Line) -> impl Iterator<Item = &Line> {
@@ -176,6 +213,15 @@ class Sea:
         }
         assert_eq!(fit(4, &lower), Fit::Moved { line: 7, shift: 2 });
         assert_eq!(fit(7, &MINE.replace("(\n    km,\n)", "(km, lane)")), Fit::Moved { line: 5, shift: -2 });
+    }
+
+    #[test]
+    fn two_files_that_share_the_statement_are_told_apart_after_edits() {
+        let file = |rest: &str| Outline::of(&format!("def fee(km):\n    return km * 2\n{rest}"));
+        let (road, sea) = (file("TOLL = 1\nAXLES = 2\nNEW = 3"), file("TIDE = 1\nDRAFT = 2\nNEW = 4"));
+        let anchor = road.anchor(2, 1, &[sea]).unwrap();
+        assert!(!file("TOLL = 1\nAXLES = 2").is_nearer_a_namesake(&anchor));
+        assert!(file("TIDE = 1\nDRAFT = 2").is_nearer_a_namesake(&anchor));
     }
 
     #[test]

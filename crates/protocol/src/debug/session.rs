@@ -270,6 +270,8 @@ pub enum Notice {
     CatchSeen(u32),
     /// This catch's condition raised, or could not be judged.
     CatchFailed(u32, String),
+    /// Tasks have run that this catch could not test, such as this one, and why not.
+    CatchPassed(u32, Option<TaskId>, String),
     Guard(GuardNotice),
     Guarded(u64),
     Tasks(u64, Vec<TaskRow>),

@@ -168,4 +168,6 @@ pub enum StepError {
     Forbidden,
     /// The target is the work of an actor that others use.
     SharedActor,
+    /// Another step or a pause has come to the task first.
+    Overtaken,
 }

@@ -268,6 +268,12 @@ pub enum FromTracer {
         catch: u32,
         error: String,
     },
+    /// Becomes `Notice::CatchPassed`.
+    CatchPassed {
+        session: PeerId,
+        catch: u32,
+        why: String,
+    },
     /// In place of `Finished`: the task has not run, and the worker has forgotten it.
     Matched {
         ticket: Ticket,

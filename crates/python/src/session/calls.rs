@@ -120,6 +120,7 @@ pub fn raise(py: Python<'_>, error: Error) -> PyErr {
         Error::TaskFinished(_) => "TaskFinished",
         Error::SharedActor(_) => "SharedActor",
         Error::Duplicated(_) => "AmbiguousTarget",
+        Error::Overtaken(_) => "StepOvertaken",
         Error::StillWaiting(_) => "StillWaiting",
         Error::Taken(_) => "JobTaken",
         Error::Forbidden(_) => "Forbidden",

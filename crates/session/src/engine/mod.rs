@@ -269,6 +269,7 @@ impl Engine {
             Notice::Call(purpose, call) => self.on_call(purpose, call),
             Notice::OriginalEnded(task, ending) => self.on_original_ended(task, ending),
             Notice::CatchSeen(catch) => self.catches.note_seen(catch),
+            Notice::CatchPassed(catch, task, why) => self.on_catch_passed(from, catch, task, why),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {
                 self.matches.note_hop(from, job, task);

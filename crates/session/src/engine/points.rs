@@ -202,7 +202,7 @@ impl Engine {
             if let (Some(added), [first, others @ ..]) = (added, &behind[..]) {
                 let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
                 let detail = format!(
-                    "{added} has not reached {}{more}: until it does, tasks that are already running there may pass it",
+                    "{added} has not reached {}{more}: until it does, tasks that are already running there may pass it, as may their children",
                     engine.peers.title(*first)
                 );
                 engine.event(EventKind::BreakpointsDropped, None, Some(engine.peers.name(*first)), detail);

@@ -350,6 +350,7 @@ impl Engine {
                     StepError::Invalid => Error::Invalid(why),
                     StepError::Forbidden => Error::Forbidden(why),
                     StepError::SharedActor => Error::SharedActor(why),
+                    StepError::Overtaken => Error::Overtaken(why),
                 };
                 return self.fail_step(id, error);
             }

@@ -113,6 +113,14 @@ impl Scene {
         self.node.settle();
     }
 
+    fn claim_sent_to(&mut self, arbiter: PeerId, wanted: ObjectId) -> u64 {
+        let claim = self.sent_to(arbiter).find_map(|it| match it {
+            Debug::Agent(AgentMessage::Claim { claim, object, .. }) if *object == wanted => Some(*claim),
+            _ => None,
+        });
+        claim.expect("the arbiter is asked")
+    }
+
     fn child_goes(&mut self, task: TaskId, pace: Pace, lag: i64, age: i64) {
         let [lag, age] = [lag, age].map(|seconds| Saturating(seconds * 1_000_000_000));
         let lag = Elapsed { lag, age, ..Elapsed::default() };
@@ -415,9 +423,8 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
     assert!(matches!(found, Some([(_, Err(Refusal::Taken { session: SESSION, .. }))])), "{found:?}");
 }
 
-/// The job's owner becomes the arbiter of the stored result, and does not ask this one again.
+/// The job's owner becomes the arbiter of the stored result, and decides for the other too.
 #[test]
-#[should_panic(expected = "open bug")]
 fn a_follow_has_one_arbiter_if_one_of_two_results_is_stored() {
     let (mut scene, third) = (Scene::new(), PeerId::node(3));
     scene.send(Vec::new(), None);
@@ -431,13 +438,32 @@ fn a_follow_has_one_arbiter_if_one_of_two_results_is_stored() {
     scene.at(0).hear_agent(OTHER, AgentMessage::Arm { objects, token, origin: OTHER, has_value: false });
     let verdict = Verdict::Returned([boxed(Vec::new()), boxed(Vec::new())].into_iter().collect());
     scene.hear(Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
-    let are_granted = [(OTHER, 0, true), (third, 1, false)].map(|(peer, index, is_for_store)| {
-        scene.hear_agent(peer, AgentMessage::Claim { claim: 1, object: task.result(index), is_for_store });
-        let grants = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Claimed { token: Some(_), .. }));
-        scene.sent_to(peer).any(grants)
-    });
-    assert!(are_granted[0]);
-    assert!(!are_granted[1], "open bug: both readers are told to stop");
+    let grants = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Claimed { token: Some(_), .. }));
+    scene.hear_agent(OTHER, AgentMessage::Claim { claim: 1, object: task.result(0), is_for_store: true });
+    assert!(scene.sent_to(OTHER).any(grants));
+    scene.hear_agent(third, AgentMessage::Claim { claim: 1, object: task.result(1), is_for_store: false });
+    assert!(!scene.sent_to(third).any(grants), "the job's owner may have told its own reader to stop");
+    let claim = scene.claim_sent_to(OTHER, task.result(0));
+    scene.hear_agent(OTHER, AgentMessage::Claimed { claim, object: task.result(0), token: Some(token) });
+    assert!(scene.sent_to(third).any(grants));
+}
+
+#[test]
+fn a_node_that_hears_late_of_a_follow_owns_up_to_its_read() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let (worker, by) = scene.start();
+    let (job, object) = (JobId(scene.mint.task(1)), scene.mint.task(1).result(0));
+    // As for a value from the store, nobody is known to watch it.
+    scene
+        .node
+        .on_worker(worker, FromWorker::Put { by, object, value: Value::plain(0).pickle(Vec::new(), false) });
+    let get = Waiting { by, request: 1, objects: vec![object], timeout: None, aside: false, marking: false };
+    scene.node.on_worker(worker, FromWorker::Get(get));
+    scene
+        .at(0)
+        .hear_agent(OTHER, AgentMessage::FollowedInStore { job, object, arbiter: OTHER, is_followed: true });
+    scene.claim_sent_to(OTHER, object);
 }
 
 #[test]

@@ -42,6 +42,7 @@ static PYTHONS: Evaluator = _PyEval_EvalFrameDefault;
 
 /// Under an evaluator each Python call takes C stack, which deep recursion would run out of.
 const MAX_DEPTH: u32 = 100;
+const TOO_DEEP: &str = "a thread beside them is over 100 calls deep, on Python 3.11";
 /// A call is too brief to time. So this many at once are charged a generous guess, in seconds of CPU for each.
 const CALLS_CHARGED: u32 = 4096;
 const CALL_COST: f64 = 200e-9;
@@ -92,6 +93,17 @@ pub(super) fn sync(_py: Python<'_>) {
             _PyInterpreterState_SetEvalFrameFunc(interpreter, to);
             CHANGES.fetch_add(1, Relaxed);
         }
+    }
+}
+
+/// For a task that has just come to be watched.
+pub(super) fn report_if_displaced(py: Python<'_>) {
+    // SAFETY: Python's lock is held.
+    let theirs = unsafe { _PyInterpreterState_GetEvalFrameFunc(ffi::PyInterpreterState_Get()) };
+    if ![OURS, PYTHONS].into_iter().any(|it| std::ptr::fn_addr_eq(it, theirs)) {
+        watches::report_blindness(py, false, "another tool evaluates their frames, on Python 3.11");
+    } else if ASIDE.load(Relaxed) > 0 {
+        watches::report_blindness(py, false, TOO_DEEP);
     }
 }
 
@@ -205,6 +217,9 @@ unsafe extern "C" fn evaluate(
         let is_deep = thread.depth.get() >= MAX_DEPTH;
         let steps_aside = is_deep || returns && runs_one_task() && !watches::has_lines();
         let callers_lines = thread.set_lines(py, lines || is_deep);
+        if is_deep {
+            watches::report_blindness(py, true, TOO_DEEP);
+        }
         if steps_aside {
             ASIDE.fetch_add(1, Relaxed);
             sync(py);

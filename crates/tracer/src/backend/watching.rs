@@ -53,7 +53,11 @@ pub(crate) fn note_new_attempt(py: Python<'_>) -> PyResult<()> {
         Some(api) if IDLE.swap(0, Relaxed) > MOST_IDLE => {
             api.monitoring.call_method0(py, "restart_events").map(drop)
         }
-        _ => Ok(()),
+        Some(_) => Ok(()),
+        None => {
+            evaluator::report_if_displaced(py);
+            Ok(())
+        }
     }
 }
 

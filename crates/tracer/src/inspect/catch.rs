@@ -47,10 +47,12 @@ pub fn test_catches(
     failures::watch(ticket, catches);
     report_sightings(catches, function);
     let is_due = |catch: &Catch| catch.moment == Moment::Start && !awaits_entry(catch, called, function);
+    let conditions = catches.iter().filter_map(|(_, catch)| catch.condition.as_ref());
+    let is_called = |name: &str| conditions.clone().any(|it| it.contains(&format!("{name}(")));
     let mut catches = catches.iter().filter(|(_, catch)| is_due(catch)).peekable();
     catches.peek()?;
     let test = || {
-        let (scope, mut first) = (bind(function, args, kwargs)?, None);
+        let (scope, mut first) = (bind(function, args, kwargs, &is_called)?, None);
         for &(session, ref catch) in catches {
             if !is_function_named(function, &catch.place)? || !holds(py, session, catch, &scope) {
                 continue;
@@ -166,6 +168,7 @@ fn bind<'py>(
     function: &Bound<'py, PyAny>,
     args: &Bound<'py, PyTuple>,
     kwargs: Option<&Bound<'py, PyDict>>,
+    is_called: &dyn Fn(&str) -> bool,
 ) -> PyResult<Scope> {
     let py = function.py();
     if function.get_type().name()? == "method"
@@ -173,12 +176,18 @@ fn bind<'py>(
         && unwrapped(&inner).is_some_and(|it| it.is(&inner))
     {
         let args = Vec::from_iter([function.getattr(intern!(py, "__self__"))?].into_iter().chain(args));
-        let mut scope = bind(&inner, &PyTuple::new(py, args)?, kwargs)?;
+        let mut scope = bind(&inner, &PyTuple::new(py, args)?, kwargs, is_called)?;
         // A condition may also name a keyword that goes into `**`. It is no variable, so it hides no global, and no snapshot shows it.
+        // Nor does it hide a built-in that the condition calls.
         if let Some(kwargs) = kwargs.filter(|kwargs| !kwargs.is_empty())
             && Code(inner.getattr(intern!(py, "__code__"))?).parameters()?.double_star.is_some()
         {
-            let globals = kwargs.copy()?;
+            let globals = PyDict::new(py);
+            for (name, value) in
+                kwargs.iter().filter(|(name, _)| !name.extract().is_ok_and(|it: String| is_called(&it)))
+            {
+                globals.set_item(name, value)?;
+            }
             globals.update(scope.globals.bind(py).as_mapping())?;
             scope.globals = globals.unbind();
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::Command;
-use hopstep_protocol::{PeerId, Role};
+use hopstep_protocol::{PeerId, Role, TaskId};
 
 use crate::engine::{Engine, check_length};
 use crate::limits::{CATCH_SEEN_WITHIN, MAX_CATCH_LASTS, MAX_CATCHES, MAX_PAUSED};
@@ -22,6 +22,8 @@ pub(crate) struct Catches {
     refusal: Option<String>,
     /// The new catches whose function no node has said that it knows.
     unseen: BTreeSet<u32>,
+    /// The reasons that have been given why a catch may miss tasks.
+    passes: BTreeSet<(u32, String)>,
 }
 
 impl Catches {
@@ -76,6 +78,10 @@ impl Engine {
                 engine.review_matches();
                 let why = "no machine answers, so the catch is not set".into();
                 return engine.reply(call, Err(Error::MachineLost(why)));
+            }
+            if let Some(&silent) = gathered.lost.first() {
+                let why = format!("it has not reached {}", engine.peers.title(silent));
+                engine.on_catch_passed(silent, point.id, None, why);
             }
             let (id, function) = (point.id, point.spec.function.clone());
             engine.after(CATCH_SEEN_WITHIN, move |engine| engine.report_if_unseen(id, &function));
@@ -158,6 +164,16 @@ impl Engine {
             self.catches.set.remove(&id);
         }
         tally
+    }
+
+    /// Each reason is given once, as every node may have it.
+    pub(crate) fn on_catch_passed(&mut self, from: PeerId, id: u32, task: Option<TaskId>, why: String) {
+        let Catches { set, passes, .. } = &mut self.catches;
+        passes.retain(|(id, _)| set.contains_key(id));
+        if set.contains_key(&id) && passes.insert((id, why.clone())) {
+            let detail = format!("catch {id} may miss tasks, as {why}");
+            self.event(EventKind::BreakpointsDropped, task, Some(self.peers.name(from)), detail);
+        }
     }
 
     pub(crate) fn on_catch_refused(&mut self, why: &str) {

@@ -100,6 +100,7 @@ impl Engine {
                 | Error::MachineLost(_)
                 | Error::TaskFinished(_)
                 | Error::SharedActor(_)
+                | Error::Overtaken(_)
                 | Error::Duplicated(_)),
             ) => Err(error),
             _ => return,
