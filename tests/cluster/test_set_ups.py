@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
@@ -105,3 +106,16 @@ def test_a_large_value_reaches_the_tasks_of_a_node_that_starts_undumpable(tmp_pa
         machines.start("n0", options=("--found",), before=before)
         machines.hear("n0", "is serving")
         assert run_script(write_script(LARGE), cluster=machines.file).stdout == f"{20 << 20}\n"
+
+
+def test_a_node_that_is_the_first_process_reaps_what_a_probe_leaves(start):
+    wrapper, said = start("n0=127.0.0.1:7411", "--found")
+    eventually(lambda: "is serving" in said(), PATIENCE)
+    [node] = psutil.Process(wrapper.pid).children()
+    beside = ["nsenter", f"--target={node.pid}", "--pid", "--user", "--preserve-credentials"]
+    subprocess.check_call([*beside, "sh", "-c", "sleep 600 & sleep 600 &"])
+    eventually(lambda: [it.name() for it in node.children()].count("sleep") == 2, PATIENCE)
+    orphans = [it for it in node.children() if it.name() == "sleep"]
+    for orphan in orphans:
+        orphan.kill()
+    eventually(lambda: not any(it.is_running() for it in orphans), PATIENCE)

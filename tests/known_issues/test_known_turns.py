@@ -9,8 +9,8 @@ from support import PATIENCE
 from support.by_hand import NodesByHand
 
 
-@known("only the node can count a timeout, so the list is not sent in parts", always=False)
-def test_a_timed_get_of_many_refs_takes_no_long_turn(tmp_path):
+@known("a call is one message, however many refs it has", always=False)
+def test_a_call_with_many_refs_takes_no_long_turn(tmp_path):
     log = tmp_path / "a" / "node.log"
 
     @hopstep.remote
@@ -18,7 +18,7 @@ def test_a_timed_get_of_many_refs_takes_no_long_turn(tmp_path):
         refs = [hopstep.put(n) for n in range(200_000)]
         hopstep.get(refs[-1])
         before = len(log.read_text())
-        hopstep.get(refs, timeout=PATIENCE)
+        assert hopstep.get(hopstep.remote(len).remote(refs), timeout=PATIENCE) == len(refs)
         return before
 
     with NodesByHand(tmp_path, "a") as nodes:

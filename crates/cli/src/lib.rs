@@ -15,6 +15,7 @@ mod local;
 mod logging;
 mod logs;
 mod node;
+mod orphans;
 mod recover;
 mod retry;
 mod saved;

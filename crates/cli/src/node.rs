@@ -19,13 +19,16 @@ use crate::args::{NodeArgs, node_name};
 use crate::backup::restore_drafts;
 use crate::folder::{self, CLUSTER_FILE, FIRST_START_FILE, NODE_CREDENTIAL};
 use crate::local::{cores, has_store, outsiders, reserve_port};
-use crate::{listen, logging, python_module, say};
+use crate::{listen, logging, orphans, python_module, say};
 
 /// The last line that a detached node writes to `hopstep up`.
 pub const LISTENING: &str = "listening";
 
 pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: &[OsString]) -> Result<()> {
     hopstep_node::share_heaps();
+    if std::process::id() == 1 {
+        tokio::spawn(orphans::reap());
+    }
     // Workers open large values through the node's /proc, which a file capability on Python would close to them.
     if getuid() == geteuid() {
         set_dumpable_behavior(DumpableBehavior::Dumpable)?;

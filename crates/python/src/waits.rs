@@ -25,6 +25,9 @@ const LONG_LIST: usize = 64;
 /// A task's `get` asks for this many refs at a time, as its node does nothing else while it goes through them.
 const PART: usize = 2048;
 
+/// From this many refs on, it first leaves out those that are ready, of a list that it must send whole.
+const VERY_LONG_LIST: usize = 8 * PART;
+
 /// A task that has just woken finds its allocator's memory cold, so short lists stay on the stack.
 type Few<T> = SmallVec<[T; 8]>;
 type Refs<'py> = Few<Bound<'py, ObjectRef>>;
@@ -105,12 +108,14 @@ fn values<'py>(
     timeout: Option<Duration>,
 ) -> PyResult<Few<Bound<'py, PyAny>>> {
     let py = refs[0].py();
-    // A timeout leaves pauses out, so only the node can count it.
-    let is_in_parts =
-        refs.len() > PART && timeout.is_none() && matches!(refs[0].get().link.port, Port::Worker(_));
+    let is_in_parts = match timeout {
+        None => refs.len() > PART && matches!(refs[0].get().link.port, Port::Worker(_)),
+        Some(_) => may_poll_in_parts(refs),
+    };
     if is_in_parts {
-        await_in_parts(refs)?;
+        await_in_parts(refs, timeout)?;
     }
+    let timeout = timeout.filter(|_| !is_in_parts);
     let mut values = Ok(Few::new());
     #[cfg(feature = "debugger")]
     let (mut ticket, mut landings) = (None, Vec::new());
@@ -127,10 +132,7 @@ fn values<'py>(
                 landings.push(step);
                 open(py, &caller, outcomes)
             }
-            Reply::TimedOut => Err(errors::GetTimeoutError::new_err(format!(
-                "get() timed out after {} s",
-                timeout.unwrap_or_default().as_secs_f64()
-            ))),
+            Reply::TimedOut => Err(timed_out(timeout)),
             other => Err(errors::unexpected(&other)),
         };
         match opened {
@@ -155,18 +157,44 @@ pub fn value_in<'py>(py: Python<'py>, caller: &Caller, reply: Reply) -> PyResult
     }
 }
 
+fn timed_out(timeout: Option<Duration>) -> PyErr {
+    errors::GetTimeoutError::new_err(format!(
+        "get() timed out after {} s",
+        timeout.unwrap_or_default().as_secs_f64()
+    ))
+}
+
+/// A debugged task's wait goes by when each result would have come, which a poll does not tell. And a record must
+/// have the same requests as its replay.
+fn may_poll_in_parts(refs: &[Bound<'_, ObjectRef>]) -> bool {
+    let is_long = refs.len() >= VERY_LONG_LIST && matches!(refs[0].get().link.port, Port::Worker(_));
+    #[cfg(feature = "debugger")]
+    let is_long = is_long
+        && !hopstep_tracer::is_active()
+        && attempts::of_this_thread().is_some_and(|it| !it.is_marked && it.tape.is_none());
+    is_long
+}
+
 /// Returns once all have values, and raises the first error in list order. No value is read meanwhile.
-fn await_in_parts(mut refs: &[Bound<'_, ObjectRef>]) -> PyResult<()> {
+///
+/// A timeout leaves pauses out, so only the node can count it. It is given all from the first part that is not ready.
+fn await_in_parts(mut refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult<()> {
     refs.iter().try_for_each(|one| one.get().id_to_read().map(drop))?;
+    let (mut most, mut patience) = (PART, timeout.and(Some(Duration::ZERO)));
     while !refs.is_empty() {
-        let part = &refs[..refs.len().min(PART)];
-        let (caller, waiting, slot) = waiting(part, None)?;
+        let part = &refs[..refs.len().min(most)];
+        let (caller, waiting, slot) = waiting(part, patience)?;
         let checked = match caller.ask(part[0].py(), waiting.request, FromWorker::Check(waiting), slot)? {
             Reply::Ready(failed) => match failed.first().map(|index| *index as usize) {
                 // This raises, unless the ref was lost and has been made again.
                 Some(index) => values(&part[index..=index], None).map(|_| index + 1)?,
                 None => part.len(),
             },
+            Reply::TimedOut if patience == timeout => return Err(timed_out(timeout)),
+            Reply::TimedOut => {
+                (most, patience) = (usize::MAX, timeout);
+                0
+            }
             other => return Err(errors::unexpected(&other)),
         };
         refs = &refs[checked..];
@@ -220,9 +248,24 @@ pub fn wait<'py>(
     if refs.iter().map(|one| one.get().id).collect::<FxHashSet<_>>().len() < refs.len() {
         return Err(PyValueError::new_err("wait() takes a list of unique ObjectRefs"));
     }
-    let (caller, waiting, slot) = waiting(&refs, timeout)?;
-    let (request, count) = (waiting.request, num_returns as u32);
-    let reply = caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)?;
+    let count = num_returns as usize;
+    let mut indices = match may_poll_in_parts(&refs) {
+        true => ready_in_parts(&refs, count, timeout)?,
+        false => ready_among(&refs, count, timeout)?,
+    };
+    indices.iter().for_each(|index| refs[*index].get().is_ready.store(true, Relaxed));
+    indices.truncate(count);
+    part(&PyList::new(py, refs)?, &indices)
+}
+
+/// The ascending indices of those that are ready, once there are `count` or the time is up.
+fn ready_among(
+    refs: &[Bound<'_, ObjectRef>],
+    count: usize,
+    timeout: Option<Duration>,
+) -> PyResult<Vec<usize>> {
+    let (py, (caller, waiting, slot)) = (refs[0].py(), waiting(refs, timeout)?);
+    let reply = caller.ask(py, waiting.request, FromWorker::Wait { waiting, count: count as u32 }, slot)?;
     #[cfg(feature = "debugger")]
     crate::debug::gate::note_wait_ended();
     let indices = match reply {
@@ -230,11 +273,27 @@ pub fn wait<'py>(
         other => return Err(errors::unexpected(&other)),
     };
     #[cfg(feature = "debugger")]
-    crate::debug::gate::after_wait(object_refs.py(), caller.ticket(), &[])?;
-    let mut indices: Vec<_> = indices.into_iter().map(|index| index as usize).collect();
-    indices.iter().for_each(|index| refs[*index].get().is_ready.store(true, Relaxed));
-    indices.truncate(count as usize);
-    part(&PyList::new(py, refs)?, &indices)
+    crate::debug::gate::after_wait(py, caller.ticket(), &[])?;
+    Ok(indices.into_iter().map(|index| index as usize).collect())
+}
+
+/// The same, for a very long list. Only a bounded number of a node's tasks are unfinished.
+fn ready_in_parts(
+    refs: &[Bound<'_, ObjectRef>],
+    count: usize,
+    timeout: Option<Duration>,
+) -> PyResult<Vec<usize>> {
+    let mut ready = Vec::new();
+    for (first, part) in (0..).step_by(PART).zip(refs.chunks(PART)) {
+        ready.extend(ready_among(part, part.len(), Some(Duration::ZERO))?.into_iter().map(|it| first + it));
+    }
+    if ready.len() < count && timeout != Some(Duration::ZERO) {
+        let pending = Vec::from_iter((0..refs.len()).filter(|it| ready.binary_search(it).is_err()));
+        let rest = Vec::from_iter(pending.iter().map(|index| refs[*index].clone()));
+        ready.extend(ready_among(&rest, count - ready.len(), timeout)?.into_iter().map(|it| pending[it]));
+        ready.sort_unstable();
+    }
+    Ok(ready)
 }
 
 /// So a loop that takes refs from a long list one at a time costs a copy of the list, and no message.

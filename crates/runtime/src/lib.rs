@@ -241,6 +241,7 @@ impl<H: Host> Runtime<H> {
                 break;
             }
         }
+        self.owner.end_turn();
         outbox::release_outbox(self);
         balance::report_load(self);
         blobs::sweep_blobs(self);
@@ -300,7 +301,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub fn next_wake(&self) -> Option<Duration> {
-        self.timers.next()
+        if self.owner.is_behind() { Some(self.now) } else { self.timers.next() }
     }
 
     pub fn send(&mut self, to: PeerId, message: Message) {

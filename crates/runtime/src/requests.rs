@@ -308,7 +308,7 @@ pub fn answer(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId,
 fn close_request(rt: &mut Runtime<impl Host>, key: u64) {
     let Some(request) = rt.requests.open.remove(&key) else { return };
     rt.requests.waiting.remove(&(request.worker, request.id));
-    unregister(rt, key, &request);
+    unregister(rt, &request);
     if rt.saved.delays.has_request(key) {
         delays::forget_request(rt, key);
     }
@@ -321,13 +321,13 @@ fn close_request(rt: &mut Runtime<impl Host>, key: u64) {
     agent::request_closed(rt, key, &request);
 }
 
-fn unregister<H: Host>(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>) {
+fn unregister<H: Host>(rt: &mut Runtime<H>, request: &Request<H::Agent>) {
     let pending = match request.goal {
         _ if !request.registered => &[],
         Goal::Values { next, .. } => &request.objects[next..],
         Goal::Ready { .. } => &request.objects[..],
     };
-    pending.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Request(key)));
+    pending.iter().for_each(|id| objects::sweep_waiters(rt, *id));
 }
 
 pub fn withdraw(rt: &mut Runtime<impl Host>, worker: WorkerId, id: RequestId) {

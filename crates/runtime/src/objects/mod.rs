@@ -52,7 +52,7 @@ pub use self::values::{
     INLINE_BYTES, Object, ObjectMut, Waiter, add_result, fetch, free_unheld, grant, hand_out,
     hand_out_argument, is_lost, keep, load_stored, lost, lost_input, put, release, release_all,
     release_holds, release_leftovers, replace_unshared, reset, resolve, resolve_result, restore, retain,
-    serve_value, stop_waiting, take_grant_back, take_resolved, take_value, wait_for,
+    serve_value, stop_waiting, sweep_waiters, take_grant_back, take_resolved, take_value, wait_for,
 };
 use crate::agent::Records;
 use crate::ref_map::{Holds, Pages};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, Provenance, Resolved, Transfer};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
+use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::receipts::Receipts;
@@ -21,6 +22,9 @@ const LINGER: Duration = Duration::from_secs(1);
 /// One turn releases this many pages of what the departed held, which is up to 2,048 refs.
 const LEFTOVER_PAGES: usize = 64;
 const LEFTOVERS_EVERY: Duration = Duration::from_millis(1);
+
+/// On average, so many waiters are looked at for each that ends.
+const SWEPT_FOR_EACH: usize = 32;
 
 pub struct Object<A: Records> {
     /// Grants to workers, loans to peers, and calls and values that contain the ref.
@@ -305,6 +309,21 @@ pub fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
     }
     if rt.saved.delays.has(id) {
         delays::remove_waiter(rt, id, waiter);
+    }
+}
+
+/// One of its waiters is over. A search of a long list for each would cost its square, so such a
+/// list is swept now and then. A waiter that has ended does no harm there.
+pub fn sweep_waiters(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let Some(object) = rt.objects.table.pending_mut(id) else { return };
+    let sweeps = object.waiters.len() / SWEPT_FOR_EACH;
+    if sweeps == 0 || rt.random.random_range(0..sweeps) == 0 {
+        object.waiters.retain(|other| match other {
+            Waiter::Request(key) => rt.requests.contains_key(key),
+            Waiter::Task(task) => rt.owner.contains_key(task),
+            Waiter::Attempt(ticket) => rt.executor.contains_key(ticket),
+            _ => true,
+        });
     }
 }
 

@@ -13,8 +13,11 @@ use crate::{Host, Runtime, executor};
 /// So the cancel also goes the way that each attempt's own loan came, whose loss would retry that attempt.
 pub fn cancel_producer(rt: &mut Runtime<impl Host>, id: ObjectId, mode: CancelMode) {
     let borrowed = rt.objects.get(&id).filter(|it| it.task.is_none() && it.owner != rt.me);
-    if let Some(first) = borrowed.map(|it| it.owner) {
-        let loans = rt.executor.values().flat_map(|it| it.loans.iter()).filter(|it| it.object == id);
+    if let Some(first) = borrowed.filter(|_| rt.objects.other_owner(id).is_some()).map(|it| it.owner) {
+        let loans = rt.executor.values().flat_map(|it| {
+            let from = it.loans.partition_point(|loan| loan.object < id);
+            it.loans[from..].iter().take_while(|loan| loan.object == id)
+        });
         for owner in BTreeSet::from_iter(loans.map(|it| it.owner)) {
             if ![first, rt.me].contains(&owner) && !rt.peers.is_gone(owner) {
                 rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode });

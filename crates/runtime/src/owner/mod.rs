@@ -63,6 +63,8 @@ pub struct Owner<A: Records> {
     argument_bytes: usize,
     /// Those that have just become free to go.
     unblocked: VecDeque<TaskId>,
+    /// How many of those this turn has placed.
+    placed: usize,
     /// Those for which no node has room.
     backlog: backlog::Backlog,
     backups: backups::Backups,
@@ -107,13 +109,22 @@ impl<A: Records> Owner<A> {
         self.backlog.lengths()
     }
 
-    /// Has the task placed in this turn, if it is ready by then.
+    /// Has the task placed as this turn ends, or soon, if it is ready by then.
     pub fn unblock(&mut self, task: TaskId) {
         self.unblocked.push_back(task);
     }
 
     pub fn is_settled(&self) -> bool {
-        self.unblocked.is_empty()
+        self.unblocked.is_empty() || self.placed == placement::PLACED_AT_ONCE
+    }
+
+    pub fn end_turn(&mut self) {
+        self.placed = 0;
+    }
+
+    /// Whether the last turn has left tasks to place.
+    pub fn is_behind(&self) -> bool {
+        !self.unblocked.is_empty()
     }
 
     pub fn has_leftovers(&self) -> bool {

@@ -19,6 +19,9 @@ use crate::{Host, Runtime, agent, objects};
 /// The most bytes of argument values inside one submission.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
 
+/// In one turn. That is more than a turn's launches, but one result or loss can free any number.
+pub(super) const PLACED_AT_ONCE: usize = 4096;
+
 /// In a large cell, an owner looks at this many more members once the near ones have this much pressure.
 const WINDOW: usize = 16;
 const WIDEN_AT: u64 = 2 * FULL;
@@ -38,7 +41,10 @@ pub fn place_tasks(rt: &mut Runtime<impl Host>) {
     }
     rt.owner.unfit.expire(rt.now);
     balance::refresh_own_load(rt);
-    while let Some(task) = rt.owner.unblocked.pop_front() {
+    while rt.owner.placed < PLACED_AT_ONCE
+        && let Some(task) = rt.owner.unblocked.pop_front()
+    {
+        rt.owner.placed += 1;
         place_unblocked(rt, task);
     }
     let mut backlog = std::mem::take(&mut rt.owner.backlog);

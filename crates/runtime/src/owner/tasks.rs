@@ -337,7 +337,9 @@ pub(super) fn own<H: Host>(rt: &mut Runtime<H>, mut owned: Owned<H::Agent>) {
 pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<Owned<H::Agent>>> {
     let owned = rt.owner.tasks.remove(&task)?;
     rt.owner.argument_bytes -= owned.bytes;
-    // It stays among its arguments' waiters. That is harmless, and a search would make mass cancels quadratic.
+    if matches!(owned.state, OwnedState::Needs(_)) {
+        owned.spec.call.deps.iter().for_each(|id| objects::sweep_waiters(rt, *id));
+    }
     objects::release_all(rt, owned.spec.call.refs());
     inherited::release_results(rt, &owned.early);
     if !rt.owner.backups.is_empty() {

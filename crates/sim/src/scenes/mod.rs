@@ -39,6 +39,7 @@ mod turns;
 mod unmarked;
 mod warm_nodes;
 mod warming;
+mod wide_jobs;
 mod widths;
 mod work;
 mod zones;

@@ -1,7 +1,11 @@
-//! Counts work by the bytes that a thread allocates, as a pass through a list leaves a copy of it.
+//! Counts work by the bytes that a thread allocates, as a pass through a list leaves a copy of it. A search
+//! leaves none, so that is counted by the thread's time on a core.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 thread_local! {
     static ALLOCATED: Cell<usize> = const { Cell::new(0) };
@@ -24,6 +28,25 @@ unsafe impl GlobalAlloc for Counting {
         // SAFETY: the same.
         unsafe { System.dealloc(memory, layout) }
     }
+}
+
+/// A job of 32 times the width may take four times as long for each task, which leaves room for the caches.
+///
+/// A busy machine only adds to a time, so the wide job has three tries.
+#[track_caller]
+pub fn assert_linear_time(job: impl Fn(usize)) {
+    let time_for_each = |width: usize| {
+        let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let before = cpu_time();
+        job(width);
+        (cpu_time() - before) / width as u32
+    };
+    let mut tries = Vec::new();
+    let is_linear = (0..3).any(|_| {
+        let [narrow, wide] = *tries.push_mut([1024, 32 * 1024].map(time_for_each));
+        wide < 4 * narrow
+    });
+    assert!(is_linear, "the time for each task grew: {tries:?}");
 }
 
 /// A job of four times the width may take about four times the work, and not sixteen.
