@@ -54,6 +54,24 @@ f = db""",
 name = functools.cache(lambda: "end")
 atexit.register(lambda: emit(name()))
 def f(): name()""",
+    "an attribute that it does not read": """
+class Service:
+    calls, memo = 0, None
+    @functools.cached_property
+    def rates(self): return {"km": 2}
+    def goodbye(self): emit("end")
+atexit.register((IT := Service()).goodbye)
+def f(): IT.calls, IT.memo = IT.calls + 1, [IT.rates]""",
+    "beside an engine that tasks use": """
+import sqlalchemy
+ENGINE = sqlalchemy.create_engine(f"sqlite:///{PARTS}/db")
+def f():
+    with ENGINE.connect() as it: it.execute(sqlalchemy.text("select 1"))
+atexit.register(lambda: f() or emit("end"))""",
+    "through a library's function": """
+import numpy
+def f(): numpy.array_str(numpy.ones(1))
+atexit.register(lambda: numpy.array_str(numpy.ones(1)) and emit("end"))""",
 }
 
 
@@ -94,6 +112,16 @@ LEFT = {
         "    def close(self): self.flush()\natexit.register(Batch().close)",
         "m.Batch.close",
     ),
+    "a function's attribute": (
+        "def f(): f.rows.append('row')\nf.rows = []\natexit.register(lambda: emit(*f.rows))",
+        "m.atexit",
+    ),
+    "a private global": ("__rows = ROWS\natexit.register(lambda: emit(*__rows))", "m.atexit"),
+    "an object that is passed on whole": (
+        "import dataclasses\n@dataclasses.dataclass\nclass Book:\n    rows: list\n"
+        "    def save(self): emit(*dataclasses.astuple(self)[0])\natexit.register(Book(ROWS).save)",
+        "m.Book.save",
+    ),
     "a part of its own": (
         "def part(): return PARTS / str(os.getpid())\ndef f(): part().write_text('row')\n"
         "@atexit.register\ndef publish(): part().exists() and emit(part().read_text())",
@@ -128,6 +156,43 @@ import types
 settings = functools.cache(types.SimpleNamespace)
 atexit.register(lambda: emit(getattr(settings(), 'name', '')))
 def f(): settings().name = 'row'""",
+    "a library's object that looks like a client has the row": """
+import urllib.request
+(IT := urllib.request.OpenerDirector()).request = None
+atexit.register(lambda: emit(*IT.handle_error))
+def f(): IT.handle_error["row"] = 1""",
+    "a task stages a file in a TemporaryDirectory": """
+STAGE = tempfile.TemporaryDirectory()
+atexit.register(lambda: emit(*(it.read_text() for it in Path(STAGE.name).iterdir())))
+def f(): os.system(f"echo row > {STAGE.name}/a")""",
+    "an import has opened a part": """
+PART = open(PARTS / os.urandom(8).hex(), "w")
+atexit.register(lambda: PART.close() or emit(Path(PART.name).read_text()))
+def f(): PART.write("row")""",
+    "an engine has the row in memory": """
+import sqlalchemy
+ENGINE = sqlalchemy.create_engine("sqlite://")
+def sql(text):
+    with ENGINE.begin() as it: return it.exec_driver_sql(text).cursor
+sql("create table t (row)")
+atexit.register(lambda: emit(*ENGINE.connect().exec_driver_sql("select * from t").scalars()))
+def f(): sql("insert into t values ('row')")""",
+    "a subclass has the row": """
+class Base: pass
+class Kind(Base): rows = ROWS
+atexit.register(lambda: emit(*Base.__subclasses__()[0].rows))
+def f(): ROWS.append("row")""",
+    "a library calls back": """
+import sched
+(LATER := sched.scheduler()).enter(0, 0, lambda: emit(*ROWS))
+atexit.register(lambda: LATER.run(False))
+def f(): ROWS.append("row")""",
+    "a flag is set": """
+IS_USED = False
+atexit.register(lambda: IS_USED and emit("row"))
+def f():
+    global IS_USED
+    IS_USED = True""",
     "a task registers it": "def f(): atexit.register(emit, 'row')",
 }
 
@@ -184,3 +249,26 @@ row = functools.cache(lambda number: [number])
 atexit.register(lambda: sys.stderr.write(f"{row.cache_info()}"))
 def f(): row(1)"""
     assert run(module) == "client"
+
+
+def test_what_only_a_tasks_import_has_left_is_saved(run, write_script):
+    write_script("import m\nm.ROWS.append('row')", "late.py")
+    assert run(SAVE + "atexit.register(save)\ndef f(): import late") == "client row"
+
+
+def test_a_librarys_cache_refuses_no_task(run):
+    module = "import random\nDICE = random.Random()\ndef f(): DICE.random()\n"
+    assert run(module + "atexit.register(lambda: f() or emit())") == "client"
+
+
+def test_what_the_client_moves_on_is_no_tasks_data(run):
+    module = """import contextvars
+REQUEST = contextvars.ContextVar("request", default="-")
+atexit.register(lambda: emit(REQUEST.get()))
+def f(): return REQUEST.get()"""
+    script = """
+for it in range(8):
+    m.REQUEST.set(f"r{it}")
+    assert hopstep.get(hopstep.remote(m.f).remote()) == m.f()
+"""
+    assert run(module, script) == "client r7"

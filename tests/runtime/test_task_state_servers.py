@@ -253,3 +253,32 @@ def test_an_imports_careful_statement_undoes_no_change_on_a_server(
     script = f"m.cursor().execute({change!r})\nbefore = m.look()\n"
     script += "tried(m.look), print(m.look() == before)"
     assert run(TRIED + script, "", {"m": module}) == "True\n"
+
+
+SAVER = """
+import atexit, psycopg2.pool
+begin()
+POOL, LAST = psycopg2.pool.SimpleConnectionPool(1, 1, host={!r}, user="postgres"), [0]
+def sql(text): POOL.getconn("one").cursor().execute(text)
+atexit.register(lambda: sql({!r}) or POOL.getconn("one").commit())
+"""
+
+
+@pytest.mark.parametrize(
+    ("task", "handler", "left"),
+    [
+        ("insert into t values (8)", "select 1", "(7,) (8,)"),
+        (
+            "create temp table s as select 8; commit",
+            "create temp table if not exists s (a int); insert into t table s",
+            "(7,) (8,)",
+        ),
+        ("table t", "update t set a = 0", "(7,)"),
+    ],
+    ids=["a transaction", "a temporary table", "a read"],
+)
+def test_a_worker_runs_a_handler_if_its_connection_has_rows(run, postgres, task, handler, left):
+    module = POSTGRES.format(postgres, "") + SAVER.format(postgres, handler)
+    module += f"def f(): sql({task!r})"
+    script = f"{TRIED}{ROWS}{ENDED}print(*m.rows())"
+    assert run(script, "", {"m": module}) == f"{left}\n"

@@ -52,7 +52,7 @@ def _definitions(file: str) -> list[Any]:
     return [it for it in nodes if type(it) in (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)]
 
 
-def _bodies(code: CodeType) -> Iterator[ast.AST]:
+def bodies(code: CodeType) -> Iterator[ast.AST]:
     for it in _definitions(code.co_filename):
         first = min(each.lineno for each in (it, *getattr(it, "decorator_list", ())))
         if (first, getattr(it, "name", "<lambda>")) == (code.co_firstlineno, code.co_name):
@@ -107,7 +107,7 @@ class _Reader:
         if function in self._seen:
             return Does.NOTHING
         self._seen.add(function)
-        due = [*_bodies(set_ups.code_of(function))]
+        due = [*bodies(set_ups.code_of(function))]
         found = Does.NOTHING if due else Does.MORE
         while due:
             due += ast.iter_child_nodes(node := due.pop())

@@ -1,7 +1,7 @@
-"""A worker does not repeat the program's exit handlers, unless they only close or log.
+"""A worker does not repeat an exit handler of the program's that it can see has nothing to do.
 
-The client runs them once, with its own data. So a task that leaves data for one raises.
-See journal/3362-a-worker-withholds-exit-handlers.md.
+The client runs it once, with its own data. A task that is seen to leave it data raises, and in any
+doubt it runs. See journal/3850-a-handler-is-withheld-only-on-evidence.md.
 """
 
 import atexit
@@ -13,12 +13,13 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from hopstep import _context, _core
-from hopstep._files import closers, leaving, versions, worker, writers
+from hopstep._files import closers, leaving, postgres, versions, worker, writers
 from hopstep._files.closers import Does
-from hopstep._files.reach import Digest, Reach
+from hopstep._files.hidden import Hidden, OfLibraries
+from hopstep._files.reach import Reach
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
@@ -29,12 +30,20 @@ _register, _unregister, _finalize = atexit.register, atexit.unregister, weakref.
 _handlers: list["_Handler"] = []
 
 
+class _Note(NamedTuple):
+    """All that a handler can reach, at some time."""
+
+    data: list[object]
+    objects: Hidden
+    libraries: OfLibraries | None
+
+
 class _Handler:
     def __init__(self, call: functools.partial[Any], function: Any) -> None:
         """`call` is what has been registered, and is changed in place to do otherwise."""
         self.call, self.function = call, function
         self._plain = functools.partial(call.func, *call.args, **call.keywords)
-        self._reach = Reach(call.func, call.args, call.keywords)
+        self._reach = Reach(call.func, *call.args, *call.keywords.values())
         frames = writers.running()
         self._place = f"{frames[0].f_code.co_filename}:{frames[0].f_lineno}"
         self._modules = [str(it.f_globals.get("__name__")) for it in frames]
@@ -45,27 +54,36 @@ class _Handler:
         self._names = [f"{home}.{name}"] * is_named + [f"{self._modules[0]}.atexit"]
         self.finaliser: weakref.finalize[..., Any] | None = None
         self._does = Does.NOTHING
-        self._digest: Digest | None = None
-        # It has something to do that the client's will not; or else a task has been refused for it.
+        self._note: _Note | None = None
+        # It may have work that the client's will not; or else a task has been refused for it.
         self.is_due = self._is_refused = False
-        self._has_changed = False
-        self._read()
+        self._has_changed = self._have_libraries_changed = False
+        # The imports that have changed what it reaches. Some may be ones that the client never has.
+        self._changers: set[int] = set()
+        self._look()
         self._imports_files: list[str] = []
         # The client's paths take their place later.
         self._own_paths = [it for it in self._reach.paths if versions.is_private(it)]
 
-    def _read(self) -> Digest | None:
+    def _look(self) -> _Note | None:
         try:
-            return self._reach.digest()
+            found, names = self._reach.read(), self._reach.names
+            objects = Hidden(found.doubtful, names)
+            self._reach.paths |= objects.paths
+            libraries = OfLibraries(found.libraries, names) if found.libraries else None
+            return _Note(found.digest, objects, libraries)
         except Exception:
             self.is_due = True
             return None
 
-    def take_note(self) -> None:
+    def take_note(self, changer: str | None = None) -> None:
         """Of its data as the imports have left it."""
-        if self._digest is None:
+        if not (before := self._note):
             self._imports_files = versions.written_by_task()
-        self._digest, call = self._read(), self._plain
+        self._note, call = self._look(), self._plain
+        states = [(it.data, it.objects.digest) for it in (before, self._note) if it]
+        if changer and states[:1] != states[-1:]:
+            self._changers.add(writers.key(changer))
         try:
             has_arguments = bool(call.args or call.keywords)
             self._does = closers.deeds(call.func, has_arguments, self._reach.functions)
@@ -73,10 +91,23 @@ class _Handler:
             self._does = Does.NOTHING
 
     def has_changed(self) -> bool:
-        if self._digest and not self._has_changed and (now := self._read()):
-            self._has_changed = now.data != self._digest.data
-            self.is_due |= now.doubtful != self._digest.doubtful
+        """Whether tasks are seen to have left it data."""
+        if self._note and not self._has_changed:
+            try:
+                has_counted = any(held.get(name) for held, name in self._note.objects.zeros)
+                self._has_changed = has_counted or self._reach.read().digest != self._note.data
+            except Exception:
+                self.is_due = True
         return self._has_changed
+
+    def compare(self) -> _Note | None:
+        """Notes any change since it took note, and gives what it finds now."""
+        if not (before := self._note) or self.has_changed() or not (now := self._look()):
+            return None
+        self.is_due |= now.objects.digest != before.objects.digest
+        if before.libraries and now.libraries:
+            self._have_libraries_changed |= now.libraries.digest != before.libraries.digest
+        return now
 
     def is_withheld(self) -> bool:
         """An import that comes ahead of its task does not know yet."""
@@ -84,7 +115,8 @@ class _Handler:
         is_repeated = not self._imports or not self._imports.isdisjoint(written.unlisted)
         is_live = not self.finaliser or self.finaliser.atexit
         is_held = written.is_strict and all(map(worker.is_held, names))
-        return is_repeated and is_live and is_held and not self._reach.has_thread
+        has_thread = self._note and self._note.objects.has_thread
+        return is_repeated and is_live and is_held and not has_thread
 
     def is_watched(self) -> bool:
         return Does.MORE in self._does and self.is_withheld()
@@ -121,14 +153,40 @@ class _Handler:
         """As the worker ends."""
         if not (self._does & (Does.MORE | Does.REMOVE) and self.is_withheld()):
             return
-        has_data = self.has_changed() or self.is_due or self._reach.is_partial
+        now = self.compare()
         if Does.MORE not in self._does:
             if not self._has_changed:
                 self._replace(self._remove_own)
-        elif self._is_refused or not (
-            has_data or self._is_per_process() or Does.CLOSE_UNSEEN in self._does
-        ):
+        elif self._is_refused:
             self._replace(self._remove_temporary)
+        elif not now or self._may_have_work(now.objects):
+            return
+        elif self._have_libraries_changed or now.objects.has_native_code:
+            self._replace(self._only_add)
+        else:
+            if now.libraries and now.libraries.is_partial:
+                leaving.report(
+                    f"the exit handler that {self._place} registers is left to the client. If "
+                    "tasks leave it work within a library, call "
+                    f'hopstep.per_worker("{self._names[0]}")'
+                )
+            self._replace(self._remove_temporary)
+
+    def _may_have_work(self, objects: Hidden) -> bool:
+        if self.is_due or objects.is_partial or objects.has_thread or self._reach.has_byway():
+            return True
+        if self._is_per_process() or Does.CLOSE_UNSEEN in self._does:
+            return True
+        if not self._changers.issubset(worker._written.unlisted):
+            return True
+        # The client's own call will not know of these.
+        if any(versions.is_private(it) or versions.has_made(it) for it in objects.open_files):
+            return True
+        try:
+            private = filter(versions.is_private, self._reach.paths)
+            return any(map(_has_contents, private)) or any(map(postgres.has_rows, objects.servers))
+        except Exception:
+            return True
 
     def _replace(self, function: Callable[[], None]) -> None:
         self.call.__setstate__((function, (), {}, None))  # type: ignore[attr-defined]
@@ -137,12 +195,27 @@ class _Handler:
         with leaving.without_work():
             self._plain()
 
+    def _only_add(self) -> None:
+        """A library's own globals are mostly caches, and then all that it has is old rows."""
+        is_fenced = _core.is_fenced()
+        fence = (
+            contextlib.nullcontext() if is_fenced else worker._fencing_handlers(self._modules[0])
+        )
+        with fence, leaving.only_adding():
+            self._plain()
+
     def _remove_temporary(self) -> None:
         tempfile = sys.modules.get("tempfile")
         for path in self._own_paths if tempfile and Does.REMOVE in self._does else ():
             if tempfile and os.path.dirname(path) == tempfile.gettempdir():
                 with contextlib.suppress(OSError):
                     (shutil.rmtree if os.path.isdir(path) else os.remove)(path)
+
+
+def _has_contents(path: str) -> bool:
+    if os.path.isdir(path):
+        return any(files for _, _, files in os.walk(path))
+    return os.path.isfile(path) and os.path.getsize(path) > 0
 
 
 def _may_be_repeated() -> bool:
@@ -192,16 +265,16 @@ def install() -> None:
 
 
 @contextlib.contextmanager
-def importing() -> Iterator[None]:
+def importing(name: str) -> Iterator[None]:
     """What an import changes is no task's data."""
     is_outermost = not worker.is_importing()
     for it in _handlers[:] if is_outermost else ():
-        it.has_changed()
+        it.compare()
     try:
         yield
     finally:
         for it in _handlers[:] if is_outermost else ():
-            it.take_note()
+            it.take_note(name)
 
 
 def end_task(has_returned: bool) -> None:

@@ -37,7 +37,7 @@ class Spared(StateError):
         super().__init__(f"another process has written {path}, so a worker's end leaves it alone")
 
 
-is_exiting = False
+is_exiting = may_only_add = False
 # Whether tasks have changed their modules' data, or registered a handler.
 _has_work = True
 # The frame of a handler that reaches no change. The client's own call does all that it could.
@@ -111,6 +111,18 @@ def without_work() -> Iterator[None]:
         yield
     finally:
         _has_work = before
+
+
+@contextlib.contextmanager
+def only_adding() -> Iterator[None]:
+    """Round one whose own data is old, whatever tasks have done with its database."""
+    global may_only_add
+    may_only_add = True
+    try:
+        with without_work():
+            yield
+    finally:
+        may_only_add = False
 
 
 @contextlib.contextmanager

@@ -5,6 +5,7 @@ So each runs within a savepoint. See journal/3367-the-server-judges-an-imports-s
 """
 
 import contextlib
+import functools
 import inspect
 import re
 from collections.abc import Callable
@@ -37,14 +38,34 @@ class Changes(Exception):
     """The statement has been undone."""
 
 
+def can_ask(connection: Any) -> bool:
+    """Whether it is a connection to PostgreSQL that can take a statement of ours."""
+    status = getattr(getattr(connection, "info", None), "transaction_status", None)
+    if status not in (_IDLE, _IN_TRANSACTION) or getattr(connection, "_pipeline", None):
+        return False
+    is_async = getattr(connection, "async_", 0) or inspect.iscoroutinefunction(connection.commit)
+    # Redshift, which has no savepoints, gives its version as 8.
+    return not is_async and connection.info.server_version >= 1e5
+
+
+def has_rows(connection: Any) -> bool:
+    """In a temporary table, or in its open transaction."""
+    is_idle = connection.info.transaction_status == _IDLE
+    with contextlib.closing(connection.cursor()) as cursor:
+        ask = functools.partial(inspect.unwrap(type(cursor).execute), cursor)
+        if not is_idle:
+            ask("savepoint hopstep")
+        try:
+            ask("select 1 where pg_my_temp_schema() <> 0 or txid_current_if_assigned() > 0")
+            return cursor.fetchone() is not None
+        finally:
+            connection.rollback() if is_idle else ask("rollback to hopstep; release hopstep")
+
+
 def trial(cursor: Any, text: str, is_constant: Callable[[], bool]) -> "Trial | None":
     """`None` if it needs none, or the connection can take no statement of ours."""
     connection, parts = cursor.connection, statements.split(text)
-    if getattr(cursor, "name", None) or getattr(connection, "_pipeline", None):
-        return None
-    is_ready = connection.info.transaction_status in (_IDLE, _IN_TRANSACTION)
-    # Redshift, which has no savepoints, gives its version as 8.
-    if not is_ready or getattr(connection, "async_", False) or connection.info.server_version < 1e5:
+    if getattr(cursor, "name", None) or not can_ask(connection):
         return None
     if any(re.match(r"(?:begin|start|commit|end|rollback|vacuum|set)\b", it) for it in parts):
         return None

@@ -239,7 +239,7 @@ def _is_constant(text: str) -> bool:
 def _judge_at_exit(text: str, rehearsal: Rehearsal | None, connection: object) -> StateError | None:
     """If tasks have left nothing to save, a handler could only put old rows back."""
     path = rehearsal.path if rehearsal else _SERVER
-    has_work = leaving.has_news(path) or path in _used_by_tasks
+    has_work = not leaving.may_only_add and (leaving.has_news(path) or path in _used_by_tasks)
     if has_work if rehearsal else not (leaving.is_repeating() and _is_held()):
         return None
     for it in statements.doubtful(text, rehearsal or connection, rehearsal):

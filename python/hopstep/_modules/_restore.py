@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
-from hopstep._files import tables
+from hopstep._files import handlers, tables
 from hopstep._files.worker import stands_for
 from hopstep._modules import (
     _connections,
@@ -177,7 +177,8 @@ def _run_hook() -> None:
     """If it raises, so does the task, and the next one tries again."""
     with _setting_up:
         if pickled := _state.hook:
-            _core.load_apart(lambda: pickle.loads(pickled))()
+            with handlers.importing("worker_process_setup_hook"):
+                _core.load_apart(lambda: pickle.loads(pickled))()
             _state.hook = None
 
 

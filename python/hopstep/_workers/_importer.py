@@ -74,7 +74,7 @@ class _Loader(SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
         name = self.name
         with (
-            handlers.importing(),
+            handlers.importing(name),
             counts.importing(module),
             _files.importing(name),
             tables.importing(),
