@@ -11,7 +11,7 @@ from debugging import assert_no_stop, result
 import hopstep
 from hopstep.debug import Session
 from hopstep.exceptions import RefusedError
-from support import PATIENCE, eventually, launch, stop_in
+from support import PATIENCE, eventually, stop_in
 from support.processes import environment
 from traces import note, until
 
@@ -138,8 +138,12 @@ def test_production_waits_for_memory_that_a_paused_task_uses(make_cluster, tmp_p
         lambda: is_refused(price.options(memory=1 << 50)), what="the node to know its memory"
     )
     with Session() as s:
+        # A pause in the session's own job would be released.
+        s.catch("route")
+        ref = route.remote()
+        entry = s.wait(PATIENCE)
         s.break_at("filled", temporary=True)
-        ref = launch(s, route)
+        entry.resume()
         eventually((tmp_path / "began").exists, PATIENCE)
         if is_queued:
             production = route.remote()
@@ -150,7 +154,8 @@ def test_production_waits_for_memory_that_a_paused_task_uses(make_cluster, tmp_p
         if not is_queued:
             production = route.remote()
         # Long enough for the node to count as stalled.
-        assert not hopstep.wait([production], timeout=5)[0]
+        time.sleep(5)
+        assert not hopstep.wait([production], timeout=0)[0]
         stop.resume()
         assert result([ref, production]) == [650, 650]
 

@@ -20,6 +20,7 @@ import pytest
 from debugging import kinds, result
 
 import hopstep
+from hopstep.util.queue import Queue
 from support import PATIENCE, eventually
 from support.sessions import launch
 
@@ -344,3 +345,28 @@ def delegates(folder, store, is_boxed):
 @pytest.mark.parametrize("is_boxed", [False, True])
 def test_a_reset_counts_if_a_middle_task_has_waited_for_it(s, tmp_path, is_boxed):
     assert outcome(s, delegates, tmp_path, Truncated(tmp_path), is_boxed) == (110, "relaunched")
+
+
+@hopstep.remote(node="n2")
+def produce(queue, folder):
+    queue.put(100)
+    eventually((folder / "taken").exists)
+    midway()
+    queue.put(10)
+    queue.put(None)
+
+
+@hopstep.remote(node="n1")
+def consume(folder, queue):
+    note_pid(folder)
+    producer, total = produce.remote(queue, folder), 0
+    if hopstep.current().attempt > 1:
+        hopstep.get(producer)
+    while (amount := queue.get()) is not None:
+        total += amount
+        (folder / "taken").open("a").close()
+    return total
+
+
+def test_a_producer_whose_items_the_lost_attempt_took_runs_again(s, tmp_path):
+    assert outcome(s, consume, tmp_path, Queue()) == (110, "relaunched")

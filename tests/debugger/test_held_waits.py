@@ -145,3 +145,59 @@ def test_a_waiter_stays_by_a_paused_holder_until_another_node_is_free(with_crane
         time.sleep(2 * TIMEOUT)
         hopstep.kill(busy)
         assert (result(waiter), stop.node) == ("n1", "n2")
+
+
+def poll(sign):
+    ref = price.remote()
+    while not hopstep.wait([ref], timeout=0)[0]:
+        sign.touch()
+        time.sleep(0.02)
+    return hopstep.get(ref)
+
+
+@hopstep.remote
+class Poller:
+    def poll(self, sign):
+        return poll(sign)
+
+
+@hopstep.remote
+def behind_a_poll(way, sign):
+    if way == "method":
+        return hopstep.get(Poller.remote().poll.remote(sign), timeout=TIMEOUT)
+    if way == "queue":
+        queue = Queue()
+        queue.size()
+        hopstep.remote(lambda: queue.put(poll(sign))).remote()
+        return queue.get(timeout=TIMEOUT)
+    hopstep.remote(poll).options(resources={"crane": 1}).remote(sign)
+    eventually(sign.exists, PATIENCE)
+    return hopstep.get(lift.options(deadline=TIMEOUT).remote()) * 42
+
+
+@pytest.mark.parametrize("way", ["method", "queue", "resource"])
+def test_a_loop_that_polls_a_paused_task_holds_what_waits_for_it(with_cranes, log, way):
+    with_cranes(1)
+    with Session() as s:
+        ref, stop = stop_in(s, "price", behind_a_poll, way, log)
+        outlast_the_timeout(log)
+        stop.resume()
+        assert result(ref) == 42
+
+
+def test_a_stalled_holders_queue_stays_held(make_cluster, log):
+    @hopstep.remote(node="n0")
+    def consume():
+        queue = Queue(actor_options={"node": "n0"})
+        queue.size()
+        hopstep.remote(lambda: queue.put(report() or 42)).options(node="n1").remote()
+        return queue.get(timeout=TIMEOUT)
+
+    cluster = make_cluster(2, node="n0")
+    with Session(node="n0") as s:
+        ref, _ = stop_in(s, "report", consume)
+        cluster.freeze("n1")
+        time.sleep(3 + TIMEOUT + 0.5)
+        cluster.thaw("n1")
+        s.detach()
+        assert result(ref) == 42

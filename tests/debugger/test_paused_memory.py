@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from debugging import result
+from debugging import event, result
 
 import hopstep
 from hopstep.debug import Session, StillWaiting, StopRefused
@@ -43,6 +43,25 @@ def await_limit(node):
         return True
 
     eventually(refuses, PATIENCE, f"{node} to know its memory")
+
+
+def catch_fill(session, *args, function=fill, **options):
+    """Production waits only for a pause in production."""
+    session.catch(function.__name__)
+    ref = function.options(**options).remote(*args)
+    stop = session.wait(PATIENCE)
+    session.break_at("filled", temporary=True)
+    stop.resume()
+    return ref, session.wait(PATIENCE)
+
+
+def test_production_releases_a_pause_in_an_engineers_own_job(make_cluster):
+    make_cluster(1, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, _ = stop_in(session, "filled", fill)
+        assert result([where.remote(), ref]) == ["n0", 650]
+        assert "memory" in event(session, "shared_actor").detail
 
 
 def test_a_marked_task_waits_for_memory_that_a_paused_task_uses(make_cluster, tmp_path):
@@ -130,7 +149,7 @@ def test_production_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster):
     make_cluster(2, 2, memory="1G")
     await_limit("n0")
     with Session() as session:
-        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        ref, stop = catch_fill(session, node="n0")
         refs = [where.remote() for _ in range(8)]
         pinned = where.options(node="n0").remote()
         eventually(lambda: len(hopstep.wait(refs, num_returns=8, timeout=0)[0]) == 8, PATIENCE)
@@ -150,7 +169,7 @@ def test_it_comes_back_from_a_node_that_has_no_room_either(make_cluster, tmp_pat
     holder = long.remote()
     eventually(lambda: lines(tmp_path / "began"), PATIENCE)
     with Session() as session:
-        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        ref, stop = catch_fill(session, node="n0")
         refs = [where.remote() for _ in range(16)]
         # Those that went to n0 have left it by then.
         time.sleep(3)
@@ -169,9 +188,10 @@ def test_it_waits_there_if_no_other_node_is_large_enough(tmp_path):
         with hopstep.init(nodes.file), Session() as session:
             await_limit("n0")
             await_limit("n1")
-            ref, stop = stop_in(session, "filled", fill)
+            ref, stop = catch_fill(session)
             refs = [where.remote() for _ in range(8)]
-            assert not hopstep.wait(refs, timeout=5)[0]
+            time.sleep(5)
+            assert not hopstep.wait(refs, timeout=0)[0]
             stop.resume()
             assert result([ref, *refs]) == [650, *["n0"] * 8]
 
@@ -260,7 +280,7 @@ def test_detours_go_to_each_node_in_turn(make_cluster, tmp_path, freed):
         holders.append(hold.options(node=node).remote(tmp_path / node))
         eventually((tmp_path / node / "began").exists, PATIENCE)
     with Session() as session:
-        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        ref, stop = catch_fill(session, node="n0")
         production = caller.remote()
         # It has been to both by then.
         assert not hopstep.wait([production], timeout=7)[0]
@@ -331,7 +351,7 @@ def fill_late(folder):
 def test_a_resumed_task_has_the_memory_that_it_reserved(make_cluster, tmp_path):
     make_cluster(1, 2, memory="1G")
     with Session() as session:
-        ref, stop = stop_in(session, "filled", fill_late, tmp_path)
+        ref, stop = catch_fill(session, tmp_path, function=fill_late)
         production = fill_late.remote(tmp_path)
         # Long enough for the node to count as stalled.
         time.sleep(3)

@@ -1,6 +1,7 @@
 """Timeouts on a task that waits for a resource which a paused task holds."""
 
 import pytest
+from debugging import event, kinds, result
 
 import hopstep
 from hopstep.debug import Session
@@ -24,6 +25,13 @@ def load_in_time(resource, folder):
 class Ship: ...
 
 
+def catch_lift(session):
+    """Production waits only for a pause in production."""
+    session.catch("lift")
+    lift.remote()
+    return session.wait(PATIENCE)
+
+
 @pytest.mark.parametrize("cranes", [1, 2])
 def test_they_stop_and_those_for_another_resource_run_out(make_cluster, tmp_path, cranes):
     cluster = make_cluster(1, connect=False)
@@ -33,7 +41,7 @@ def test_they_stop_and_those_for_another_resource_run_out(make_cluster, tmp_path
     ships = [Ship.remote() for _ in range(cranes)]
     hopstep.get([ship.__ray_ready__.remote() for ship in ships])
     with Session() as session:
-        stops = [stop_in(session, "lift", lift)[1] for _ in range(cranes)]
+        stops = [catch_lift(session) for _ in range(cranes)]
         refs = [launch(session, load_in_time, "crane", tmp_path)]
         refs.append(load_in_time.remote("crane", tmp_path))
         eventually((tmp_path / "crane").exists, PATIENCE)
@@ -45,5 +53,24 @@ def test_they_stop_and_those_for_another_resource_run_out(make_cluster, tmp_path
         for stop in stops:
             stop.resume()
         assert hopstep.get(refs) == [2, 2]
+    hopstep.shutdown()
+    run_hopstep("down", "--dir", cluster.dir)
+
+
+@pytest.mark.parametrize("cranes", [1, 2])
+def test_production_releases_a_pause_in_an_engineers_own_job(make_cluster, cranes):
+    cluster = make_cluster(1, connect=False)
+    run_hopstep("up", "--nodes", 1 + cranes, "--dir", cluster.dir, "--resources", '{"crane": 1}')
+    hopstep.init(cluster.file)
+    with Session() as session:
+        paused = [stop_in(session, "lift", lift)[0]]
+        if cranes > 1:
+            assert result([lift.remote() for _ in range(4)]) == [1] * 4
+            assert "shared_actor" not in kinds(session)
+            paused.append(stop_in(session, "lift", lift)[0])
+        assert result(lift.remote()) == 1
+        assert "a resource" in event(session, "shared_actor").detail
+        session.detach()
+        assert result(paused) == [1] * cranes
     hopstep.shutdown()
     run_hopstep("down", "--dir", cluster.dir)

@@ -8,6 +8,8 @@
 
 pub(crate) mod lines;
 pub(crate) mod makers;
+pub(crate) mod pollers;
+pub(crate) mod production;
 pub(crate) mod queues;
 pub(crate) mod release;
 pub(crate) mod resources;
@@ -15,11 +17,12 @@ pub(crate) mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::actors::{Letter, NEVER_STOPS};
 use hopstep_protocol::debug::{
-    ActorNews, Catch, Hop, Marker, MethodCall, OfferDebug, Paced, Reason, Served, StepError, StepId,
-    ToTracer, Token,
+    ActorNews, AttemptAt, Catch, Hop, Marker, MethodCall, OfferDebug, Paced, Reason, Served, StepError,
+    StepId, ToTracer, Token,
 };
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
@@ -38,6 +41,10 @@ use crate::steps::halt::Refusal;
 
 /// Actors can call each other for ever, so a backtrace has only the latest of them.
 const MAX_CALLERS: usize = 16;
+/// A holder of a queue or an actor repeats its word, as that may have no place yet.
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// The word lapses, as its end may be lost with a channel. A machine that is only busy is heard of sooner, or is evicted.
+const LAPSES_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Actors {
@@ -45,8 +52,11 @@ pub struct Actors {
     /// The instances whose unmarked calls have lately been behind a pause, and the results that were released for any.
     pressed: BTreeSet<Ticket>,
     released: FxHashSet<ObjectId>,
+    released_attempts: BTreeSet<AttemptAt>,
     queues: queues::Queues,
     makers: makers::Makers,
+    pollers: pollers::Pollers,
+    production: production::Production,
     /// The attempts that wait for a resource which a paused one holds.
     behind_holders: BTreeSet<Ticket>,
     /// The tracers that wait to hear whether an actor is private.
@@ -68,10 +78,7 @@ pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, 
         }
         ActorNews::Holders(held) => queues::hear(rt, from, actor, held),
         ActorNews::Maker(maker, pace) => makers::hear(rt, (from, maker), actor, pace),
-        ActorNews::ReleaseMaker(maker) if makers::is_held(rt, maker, actor) => {
-            release::release_attempt(rt, maker)
-        }
-        ActorNews::ReleaseMaker(_) => {}
+        ActorNews::Release(ticket) => release::take_release_of(rt, from, ticket),
         ActorNews::AskPrivate { id, session, path } => {
             sharing::pass_question_on(rt, actor, id, session, path)
         }
@@ -79,6 +86,14 @@ pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, 
             sharing::pass_answer_on(rt, actor, id, is_private, path)
         }
     }
+}
+
+/// For the waits whose holds are not passed on by a result.
+pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
+    queues::look_again(rt);
+    makers::look_again(rt);
+    pollers::look_again(rt);
+    production::look_again(rt);
 }
 
 pub(crate) fn never_stops(what: &str) -> Refusal {

@@ -17,9 +17,9 @@ use hopstep_protocol::debug::{AgentMessage, AttemptAt, Elapsed, History, Hold, P
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::owner::{self, OwnedState};
-use hopstep_runtime::view::requests;
 use hopstep_runtime::view::room::Children;
 use hopstep_runtime::view::saved::Purpose;
+use hopstep_runtime::view::{requests, survey};
 use hopstep_runtime::{DebugAttempt, DebugRequest, Runtime};
 
 use self::pace::{NEGLIGIBLE, ZERO, stands_still};
@@ -85,8 +85,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
     let ahead = if state.instance.trail.has_come_back_to(at) { Paced::default() } else { state.instance };
-    let awaited =
-        waits.max(state.launching.max(pace_if(state.awaits_old_job, Pace::Stopped)).into()).max(ahead);
+    let old_job = pace_if(state.awaits_old_job.is_some(), Pace::Paused);
+    let awaited = waits.max(state.launching.max(old_job).into()).max(ahead);
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
     // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
     let twin = pace_if(is_twin && !is_sleeping, Pace::Paused);
@@ -98,7 +98,9 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let below =
         own.max(replay).max(state.children.slowest().pace).max(pace_if(state.is_above_a_stop, Pace::Stopped));
     let hold = Hold::new(below, Paced::new(pace, trail.through(at)));
-    let old = std::mem::replace(&mut state.hold, hold);
+    let polling = Some(state.polling).filter(|it| it.pace > pace && !it.trail.has_come_back_to(at));
+    let told = polling.map_or(hold, |it| Hold::new(below, Paced::new(it.pace, it.trail.through(at))));
+    let old = std::mem::replace(&mut state.hold, told);
     if old.below.max(hold.below) == Pace::Paused {
         state.paused_at = Some(rt.now);
     }
@@ -106,7 +108,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     deadlines::set_pace(&mut state.deadline, hold, rt.now);
     state.time.set_pace(own, result.pace, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
-    if old.of_result() != hold.of_result() {
+    if old.of_result() != told.of_result() {
         actors::on_paced(rt, ticket);
     }
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);
@@ -114,11 +116,12 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     race::clock_settled(rt, ticket);
 }
 
-/// Nothing holds production's timers.
 pub(crate) fn on_awaiting_resume(rt: &mut Runtime<impl Host>, ticket: Ticket, does: bool) {
-    let does = does && rt.executor[&ticket].debug.lane().is_some();
-    if attempt_state(rt, ticket).is_some_and(|state| state.awaits_resume != does) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.awaits_resume) != does {
         change_attempt(rt, ticket, |state| state.awaits_resume = does);
+    }
+    if does && rt.executor[&ticket].debug.lane().is_none() {
+        actors::production::press_for_memory(rt, ticket);
     }
 }
 
@@ -223,12 +226,10 @@ pub(crate) fn on_launcher_waits(
     }
 }
 
-/// No release could follow that wait, so an actor's calls are not held by it.
 pub(crate) fn on_surveyed(rt: &mut Runtime<impl Host>, by: Ticket, is_held: bool) {
-    let is_task =
-        by != Ticket::CLIENT && rt.executor.get(&by).is_some_and(|it| it.spec.call.options.actor().is_none());
-    if is_task && attempt_state(rt, by).is_some_and(|state| state.awaits_old_job) != is_held {
-        change_attempt(rt, by, |state| state.awaits_old_job = is_held);
+    let held = survey::paused_job(rt, by).filter(|_| is_held);
+    if by != Ticket::CLIENT && attempt_state(rt, by).and_then(|state| state.awaits_old_job) != held {
+        change_attempt(rt, by, |state| state.awaits_old_job = held);
     }
 }
 

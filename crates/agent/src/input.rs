@@ -261,10 +261,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
         Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),
         Alarm::Turn(task) => marking::turns::look_at_turn(rt, task),
-        Alarm::Queues => {
-            actors::queues::look_again(rt);
-            actors::makers::look_again(rt)
-        }
+        Alarm::Queues => actors::look_again(rt),
         Alarm::Private(id) => sharing::answer(rt, id, true),
         Alarm::Release => release::look_again(rt),
         Alarm::Leases => leases::report_silences(rt),

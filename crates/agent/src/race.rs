@@ -103,7 +103,7 @@ fn order_of(request: &Request) -> Option<Order> {
 pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Option<Duration>) {
     // A rest between two questions about a paused job is part of the wait for that pause, and must not be charged.
     let is_rest = |it: &crate::runtime::Request| {
-        it.objects.is_empty() && attempt_state(rt, it.by).is_some_and(|state| state.awaits_old_job)
+        it.objects.is_empty() && attempt_state(rt, it.by).is_some_and(|state| state.awaits_old_job.is_some())
     };
     if rt.requests.get(&key).is_some_and(is_rest) {
         return;

@@ -131,6 +131,8 @@ pub struct TaskRecord {
     pub asking: bool,
     /// That answer waits for a paused task.
     pub awaits_pause: bool,
+    /// That task.
+    pub awaited: Option<hopstep_protocol::debug::AttemptAt>,
     pub inquiry: Inquiry,
     /// An attempt's number, and the refs that it says it has not read.
     pub unread: (u32, FxHashSet<ObjectId>),
@@ -241,7 +243,9 @@ pub struct Past {
     /// The actors with resources that it has made.
     pub equipped_actors: Vec<TaskId>,
     pub deeds: Option<Arc<Deeds>>,
-    /// Those deeds have all the files that it and its descendants have written.
+    /// It has itself called an actor or submitted a job.
+    pub has_called_out: bool,
+    /// Its worker has told of its deeds from its start, and so have its descendants'.
     pub are_files_watched: bool,
 }
 
@@ -296,8 +300,10 @@ pub struct AttemptRecord {
     pub waits: Tally,
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
-    /// It waits to retry a saved job, one of whose tasks is paused.
-    pub awaits_old_job: bool,
+    /// It waits to retry a saved job, one of whose tasks is paused on that peer.
+    pub awaits_old_job: Option<(hopstep_protocol::JobId, PeerId)>,
+    /// The pace of a paused result that it polls in a loop. That holds others, but not its own clock.
+    pub polling: Paced,
     /// For a call of an actor, the pace of its instance. For others, that of who holds their resource or their queue.
     pub instance: Paced,
     /// The session whose step could not land in that call, as the actor is shared.

@@ -1,6 +1,6 @@
 //! An actor keeps its resources until its maker lets go of it. So a pause of that task holds them too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{ActorNews, AttemptAt, Pace, Paced};
@@ -8,17 +8,16 @@ use hopstep_protocol::{Call, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::actors::{instance_of, node_of};
 
-use super::queues::{LAPSES_AFTER, REPEAT_EVERY};
 use super::sharing::tell;
-use super::{pace_of, resources};
+use super::{LAPSES_AFTER, REPEAT_EVERY, pace_of, resources};
 use crate::Alarm;
 use crate::runtime::Host;
 use crate::send::set_alarm;
 
 #[derive(Default)]
 pub(super) struct Makers {
-    /// The attempts here that are held, and their actors.
-    held: BTreeSet<(Ticket, TaskId)>,
+    /// The attempts here that are held, their actors, and the node that was last told.
+    held: BTreeMap<(Ticket, TaskId), Option<PeerId>>,
     /// For each instance here: its held maker, that one's pace, and when this lapses.
     heard: BTreeMap<Ticket, (AttemptAt, Paced, Duration)>,
 }
@@ -42,13 +41,15 @@ fn report(rt: &mut Runtime<impl Host>, maker: Ticket, actor: TaskId) {
         rt.executor.get(&maker).filter(|it| !it.given_up).and_then(|it| rt.workers.get(&it.worker()?));
     let has_handle = worker.is_some_and(|it| it.grants.contains_key(&actor.result(0)));
     let pace = Some(pace_of(rt, maker)).filter(|it| has_handle && it.pace == Pace::Paused);
+    let told = rt.agent.actors.makers.held.remove(&(maker, actor));
+    let node = node_of(rt, actor).or(told.flatten());
     if pace.is_some() {
-        rt.agent.actors.makers.held.insert((maker, actor));
+        rt.agent.actors.makers.held.insert((maker, actor), node);
         set_alarm(rt, Alarm::Queues, REPEAT_EVERY);
-    } else if !rt.agent.actors.makers.held.remove(&(maker, actor)) {
+    } else if told.is_none() {
         return;
     }
-    node_of(rt, actor).into_iter().for_each(|node| tell(rt, node, actor, ActorNews::Maker(maker, pace)));
+    node.into_iter().for_each(|node| tell(rt, node, actor, ActorNews::Maker(maker, pace)));
 }
 
 pub(super) fn hear(
@@ -67,10 +68,12 @@ pub(super) fn hear(
     resources::review(rt);
 }
 
-pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
-    rt.agent.actors.makers.held.clone().into_iter().for_each(|(maker, actor)| report(rt, maker, actor));
-    let heard = &mut rt.agent.actors.makers.heard;
-    if heard.extract_if(.., |_, (.., lapses_at)| *lapses_at <= rt.now).count() > 0 {
+pub(super) fn look_again(rt: &mut Runtime<impl Host>) {
+    rt.agent.actors.makers.held.clone().into_keys().for_each(|(maker, actor)| report(rt, maker, actor));
+    let is_over = |_: &Ticket, (maker, _, lapses_at): &mut (AttemptAt, Paced, Duration)| {
+        *lapses_at <= rt.now || rt.peers.is_gone(maker.peer)
+    };
+    if rt.agent.actors.makers.heard.extract_if(.., is_over).count() > 0 {
         resources::review(rt);
     }
     if !rt.agent.actors.makers.heard.is_empty() {
@@ -81,14 +84,4 @@ pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
 /// The pace at which an attempt comes to give up its resources.
 pub(super) fn pace_of_holder(rt: &Runtime<impl Host>, holder: Ticket) -> Paced {
     pace_of(rt, holder).max(rt.agent.actors.makers.heard.get(&holder).map(|it| it.1).unwrap_or_default())
-}
-
-pub(super) fn release_maker_of(rt: &mut Runtime<impl Host>, instance: Ticket) {
-    if let Some(&(maker, ..)) = rt.agent.actors.makers.heard.get(&instance) {
-        tell(rt, maker.peer, rt.executor[&instance].spec.call.task, ActorNews::ReleaseMaker(maker.ticket));
-    }
-}
-
-pub(super) fn is_held(rt: &Runtime<impl Host>, maker: Ticket, actor: TaskId) -> bool {
-    rt.agent.actors.makers.held.contains(&(maker, actor))
 }

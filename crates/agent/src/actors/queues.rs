@@ -12,14 +12,10 @@ use hopstep_runtime::view::actors::{instance_of, node_of, queues};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use super::sharing::tell;
-use super::{pace_of, set_pace};
+use super::{LAPSES_AFTER, REPEAT_EVERY, pace_of, set_pace};
 use crate::Alarm;
 use crate::runtime::Host;
 use crate::send::set_alarm;
-
-/// A holder repeats its word, as the actor may have no place yet. It lapses, as the holder's machine may be lost.
-pub(super) const REPEAT_EVERY: Duration = Duration::from_millis(100);
-pub(super) const LAPSES_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -44,6 +40,8 @@ type Held = (PeerId, Paced);
 struct Holders {
     paces: BTreeMap<Holder, Held>,
     at_pace: BTreeMap<Held, BTreeSet<Holder>>,
+    /// The node that was last told. The way to the queue is forgotten with its last handle here.
+    told: Option<PeerId>,
 }
 
 impl Holders {
@@ -116,13 +114,16 @@ fn report(rt: &mut Runtime<impl Host>, holder: Holder, queue: TaskId) {
 }
 
 fn tell_paces(rt: &mut Runtime<impl Host>, queue: TaskId) {
-    let paces = Vec::from_iter(rt.agent.actors.queues.held[&queue].at_pace.keys().copied());
+    let holders = &rt.agent.actors.queues.held[&queue];
+    let (paces, node) =
+        (Vec::from_iter(holders.at_pace.keys().copied()), node_of(rt, queue).or(holders.told));
+    rt.agent.actors.queues.held.entry(queue).and_modify(|it| it.told = node);
     if paces.is_empty() {
         rt.agent.actors.queues.held.remove(&queue);
     } else {
         set_alarm(rt, Alarm::Queues, REPEAT_EVERY);
     }
-    if let Some(node) = node_of(rt, queue) {
+    if let Some(node) = node {
         tell(rt, node, queue, ActorNews::Holders(paces));
     }
 }
@@ -139,7 +140,9 @@ pub(super) fn hear(rt: &mut Runtime<impl Host>, from: PeerId, queue: TaskId, hel
 pub(super) fn review(rt: &mut Runtime<impl Host>, instance: Ticket) {
     let Some(mut heard) = rt.agent.actors.queues.heard.remove(&instance) else { return };
     let is_private = rt.executor.is_working(instance) && rt.executor[&instance].debug.lane().is_some();
-    heard.retain(|_, (paces, lapses_at)| is_private && !paces.is_empty() && rt.now < *lapses_at);
+    heard.retain(|peer, (paces, lapses_at)| {
+        is_private && !rt.peers.is_gone(*peer) && !paces.is_empty() && rt.now < *lapses_at
+    });
     // A holder that waits for the queue passes its pace back.
     let at = AttemptAt { peer: rt.me, ticket: instance };
     let paces = heard.values().flat_map(|(paces, _)| paces).filter(|it| !it.trail.has_come_back_to(at));
@@ -150,7 +153,7 @@ pub(super) fn review(rt: &mut Runtime<impl Host>, instance: Ticket) {
     }
 }
 
-pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
+pub(super) fn look_again(rt: &mut Runtime<impl Host>) {
     for (queue, mut holders) in std::mem::take(&mut rt.agent.actors.queues.held) {
         // A holder can end with no word, and one that has not is enough for its pace.
         for pace in Vec::from_iter(holders.at_pace.keys().copied()) {

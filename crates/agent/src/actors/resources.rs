@@ -9,7 +9,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::resources::{awaited_by, holders, waiters};
 
 use super::makers::pace_of_holder;
-use super::set_pace;
+use super::{production, set_pace};
 use crate::runtime::Host;
 
 /// The slowest holder of each resource that a paused attempt has.
@@ -56,8 +56,12 @@ fn pace_waiter(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         Some(pace) => {
             rt.agent.actors.behind_holders.insert(ticket);
             set_pace(rt, ticket, pace);
+            production::note_resources(rt, ticket, true);
         }
-        None if rt.agent.actors.behind_holders.remove(&ticket) => set_pace(rt, ticket, Paced::default()),
+        None if rt.agent.actors.behind_holders.remove(&ticket) => {
+            set_pace(rt, ticket, Paced::default());
+            production::note_resources(rt, ticket, false);
+        }
         None => {}
     }
 }

@@ -10,13 +10,27 @@ use hopstep_runtime::Runtime;
 
 use crate::runtime::Host;
 use crate::send::{relay, tell_agent};
+use crate::state::AttemptDebug;
 use crate::{adoption, marking};
 
 fn own(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&Arc<Deeds>> {
     rt.executor.get(&ticket)?.debug.past.as_ref()?.deeds.as_ref()
 }
 
+/// For a deed of the attempt's own.
 pub(crate) fn note_deed(rt: &mut Runtime<impl Host>, by: Ticket, deed: Deed) {
+    if let Some(chain) = chain_of(rt, by).filter(|_| deed.may_reset() && by != Ticket::CLIENT) {
+        relay(rt, by, Notice::Launch(Box::new(LaunchNotice::MayHaveConsumed(chain, deed))));
+    }
+    add_deed(rt, by, deed);
+}
+
+fn chain_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Vec<AttemptAt>> {
+    let above = rt.executor.get(&ticket)?.debug.marker()?.lineage.iter().map(|hop| hop.who.at);
+    Some(above.chain([AttemptAt { peer: rt.me, ticket }]).collect())
+}
+
+fn add_deed(rt: &mut Runtime<impl Host>, by: Ticket, deed: Deed) {
     let attempt = rt.executor.debug_mut(by).filter(|_| by != Ticket::CLIENT);
     let Some(attempt) = attempt.filter(|it| it.spec.call.options.actor().is_none()) else { return };
     if !Arc::make_mut(attempt.debug.past_mut().deeds.get_or_insert_default()).add(deed) {
@@ -39,7 +53,7 @@ pub(crate) fn note_deed(rt: &mut Runtime<impl Host>, by: Ticket, deed: Deed) {
 
 pub(crate) fn take_deed(rt: &mut Runtime<impl Host>, task: TaskId, deed: Deed) {
     if let Some(launcher) = rt.owner.get(&task).and_then(|owned| owned.launcher) {
-        note_deed(rt, launcher, deed);
+        add_deed(rt, launcher, deed);
     }
 }
 
@@ -52,7 +66,12 @@ pub(crate) fn bequeath(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId,
 
 /// For a call that no retry of `by` replaces: of an actor or its method, or a saved job.
 pub(crate) fn note_outside_call(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call) {
-    if is_watched(rt, by) {
+    let task = rt.executor.debug_mut(by).filter(|it| it.spec.call.options.actor().is_none());
+    let is_debugged =
+        |it: &AttemptDebug| it.marker().is_some() || it.past.as_ref().is_some_and(|it| it.are_files_watched);
+    if let Some(task) = task.filter(|it| is_debugged(it.debug))
+        && !std::mem::replace(&mut task.debug.past_mut().has_called_out, true)
+    {
         note_deed(rt, by, Deed::Unknown);
     }
     let may_be_unfinished = |id: ObjectId| {
@@ -65,10 +84,8 @@ pub(crate) fn note_outside_call(rt: &mut Runtime<impl Host>, by: Ticket, call: &
 
 /// The attempts above it may have ended, so the session is told of those too.
 pub(crate) fn report_if_lending(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let marker = rt.executor.get(&ticket).and_then(|it| it.debug.marker());
-    if let Some(marker) = marker.filter(|_| own(rt, ticket).is_some_and(|it| it.lends_refs)) {
-        let chain = marker.lineage.iter().map(|hop| hop.who.at).chain([AttemptAt { peer: rt.me, ticket }]);
-        relay(rt, ticket, Notice::Launch(Box::new(LaunchNotice::LentRef(chain.collect()))));
+    if let Some(chain) = own(rt, ticket).filter(|it| it.lends_refs).and_then(|_| chain_of(rt, ticket)) {
+        relay(rt, ticket, Notice::Launch(Box::new(LaunchNotice::LentRef(chain))));
     }
 }
 

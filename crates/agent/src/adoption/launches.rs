@@ -84,10 +84,15 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
             change_task(rt, task, |state| state.inquiry = Inquiry::Keyed(None));
             set_alarm(rt, Alarm::Keys, Duration::ZERO);
         }
-        LaunchCommand::AwaitsPause(task) if has_asked(rt, session, task) => {
-            change_task(rt, task, |state| state.awaits_pause = true)
+        LaunchCommand::AwaitsPause(task, at) if has_asked(rt, session, task) => {
+            change_task(rt, task, |state| (state.awaits_pause, state.awaited) = (true, Some(at)))
         }
-        LaunchCommand::AwaitsPause(_) => {}
+        LaunchCommand::AwaitsPause(..) => {}
+        LaunchCommand::Release(ticket) => {
+            if rt.executor.get(&ticket).is_some_and(|it| it.debug.session() == Some(session)) {
+                crate::actors::release::release_attempt(rt, ticket)
+            }
+        }
         LaunchCommand::Clear(task, _) | LaunchCommand::SendKey(task) => {
             tell_launch(rt, session, LaunchNotice::Withdrawn(task))
         }

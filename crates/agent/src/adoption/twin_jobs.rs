@@ -310,6 +310,13 @@ pub(super) fn pauses_repeated_by(rt: &Runtime<impl Host>, ticket: Ticket) -> BTr
     pauses
 }
 
+/// Has the pauses released whose guards hold this job back. Only their sessions know them.
+pub(crate) fn release_ahead_of(rt: &mut Runtime<impl Host>, job: JobId) {
+    let bars = |it: &Guarded| it.guard.started.contains(&job) || it.others().any(|it| it.job == job);
+    let keys = Vec::from_iter(rt.agent.guards.0.iter().filter(|(_, it)| bars(it)).map(|(key, _)| *key));
+    keys.into_iter().for_each(|(session, job)| notify(rt, session, Notice::Guard(GuardNotice::Release(job))));
+}
+
 /// Says whether the attempt waits to start.
 pub(crate) fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let waits = review_start(rt, ticket);

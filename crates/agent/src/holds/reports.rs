@@ -17,7 +17,7 @@ use crate::race::Reading;
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
 use crate::state::{AttemptRecord, attempt_state, change_attempt, route_of};
-use crate::{Alarm, race};
+use crate::{Alarm, actors, race};
 
 /// The longest gap that is kept from the owner. It is also the most that a step can add to a timeout above it.
 const LINGER: Duration = Duration::from_millis(30);
@@ -122,6 +122,7 @@ pub(crate) fn end_lingering(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 /// An attempt's last word outlasts it, so that must be its real hold.
 pub(crate) fn end_floors(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     end_lingering(rt, ticket);
+    actors::pollers::note_polled(rt, ticket, &[]);
     if attempt_state(rt, ticket).is_some_and(AttemptRecord::is_to_land_at_entry) {
         change_attempt(rt, ticket, |state| (state.entry, state.unreported) = (None, true));
     }

@@ -15,7 +15,7 @@ use crate::holds::pace::{NEGLIGIBLE, TOLERANCE, Time, ZERO};
 use crate::runtime::{Host, Owned};
 use crate::send::{set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt};
-use crate::{Alarm, credit, holds};
+use crate::{Alarm, actors, credit, holds};
 
 /// After a resume, only this many children are looked at in each turn.
 const MOST_CHILDREN: usize = 64;
@@ -125,6 +125,8 @@ pub(super) fn note_wait(rt: &mut Runtime<impl Host>, key: u64) {
 pub(crate) fn note_turn(rt: &mut Runtime<impl Host>, ticket: Ticket, mut polled: Vec<ObjectId>, turn: Turn) {
     let (now, Some(state)) = (rt.now, attempt_state(rt, ticket)) else { return };
     let Some(Polls { turn: last, held, below_until }) = state.time.polls else { return };
+    actors::pollers::note_polled(rt, ticket, &polled);
+    let Some(state) = attempt_state(rt, ticket) else { return };
     let has_polled = !polled.is_empty();
     let mut is_in_pause = polled.iter().any(|id| is_behind_a_pause(rt, *id));
     let is_near_pause = state.children.slowest().pace == Pace::Paused

@@ -83,7 +83,10 @@ fn renew_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time, here: &m
     let refund = time.timeline.lost - std::mem::replace(&mut time.lost_at_start, time.timeline.lost);
     let mut requests = Vec::from_iter(time.requests.iter().copied());
     requests.sort_unstable();
-    spend_timeout(rt, ticket, -refund.max(ZERO));
+    // A stall that outlasted the timeout is in the refund, so the time by which that is overdue must not come on top.
+    let due = rt.timers.due(crate::runtime::Alarm::Attempt(ticket));
+    let overdue = due.map_or(ZERO, |due| crate::holds::pace::time(rt.now.saturating_sub(due)));
+    spend_timeout(rt, ticket, -(refund - overdue).max(ZERO));
     renew_work(rt, ticket, by, here);
     for key in requests {
         wait_from_behind(rt, key, None);

@@ -383,8 +383,8 @@ pub enum ActorNews {
     Holders(Vec<(PeerId, Paced)>),
     /// To the node of an actor that has resources: the attempt that made it is held, or no longer is.
     Maker(Ticket, Option<Paced>),
-    /// To that attempt's node: a `Release`, for the sake of those resources.
-    ReleaseMaker(Ticket),
+    /// A `Release` of an attempt through which a hold has come to the actor, or to a task that it waits for.
+    Release(Ticket),
     /// Towards its owner: whether only this session uses it. `path` is the way back.
     AskPrivate {
         id: u64,

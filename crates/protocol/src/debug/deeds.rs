@@ -97,6 +97,12 @@ impl Deeds {
         self.is_unknown || !self.changed.is_empty()
     }
 
+    /// Whether work that did these and was then lost may have taken what an `orphan` gave, as from a queue.
+    pub fn may_have_consumed(&self, orphan: &Self) -> bool {
+        self.is_unknown && (orphan.is_unknown || orphan.has_inherited)
+            || [&orphan.changed, &orphan.used].iter().any(|it| self.changed.may_overlap(it))
+    }
+
     /// Whether that may be state which an `orphan` has changed or read.
     pub fn may_undo(&self, orphan: &Self) -> bool {
         let files = [&orphan.changed, &orphan.used];

@@ -263,7 +263,9 @@ pub enum LaunchCommand {
     /// Act as if its owner's word had come. Answered by `Dropped`.
     Drop(Stray),
     /// The answer to `Asks` waits for a paused task.
-    AwaitsPause(TaskId),
+    AwaitsPause(TaskId, AttemptAt),
+    /// As `ActorNews::Release`.
+    Release(Ticket),
     /// The retry has made this orphan's call with other arguments, so no adoption is to be counted on.
     Relaunched(Ticket),
     /// Answers `MayBeCopy`.
@@ -288,6 +290,8 @@ pub enum LaunchNotice {
     LentRef(Vec<AttemptAt>),
     /// From a retry. What it launched earlier may have waited for this, and yet lacks it in `Fingerprint::resets`.
     MayHaveReset(Ticket, super::Deed),
+    /// The last of these attempts, which is below the others, has itself done this. It may be lost above a pause.
+    MayHaveConsumed(Vec<AttemptAt>, super::Deed),
     /// The task has ended before its attempt began.
     Withdrawn(TaskId),
     /// Only the latest version can be adopted.

@@ -22,6 +22,11 @@ impl Trail {
         Self { hops, named: if hops.is_power_of_two() { Some(attempt) } else { self.named } }
     }
 
+    /// An attempt on the way, from which the rest of the way can be found. `None` if the cause is here.
+    pub fn named(self) -> Option<AttemptAt> {
+        self.named
+    }
+
     pub fn has_come_back_to(self, attempt: AttemptAt) -> bool {
         self.named == Some(attempt)
     }

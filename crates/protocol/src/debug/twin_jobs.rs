@@ -53,4 +53,6 @@ pub enum GuardNotice {
     Twins(JobId, Twins),
     /// It has taken a peer's copy of the guards, which may be out of date.
     Borrowed,
+    /// Work that no pause may hold up waits for a twin of this job.
+    Release(JobId),
 }

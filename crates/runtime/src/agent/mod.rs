@@ -107,7 +107,7 @@ hooks! {
     fn fences_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
     /// Whether a deferred attempt needs memory that paused work uses.
     fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool)
-        where rt.agent.may_have_touched(ticket);
+        where does || rt.agent.may_have_touched(ticket);
     /// A session's attempt is about to be given a worker.
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket);
     /// True takes the attempt out of its queue, until its arguments' arbiters have answered.

@@ -70,7 +70,7 @@ pub mod saved {
 }
 
 pub mod survey {
-    pub use crate::survey::{permits, read_stacks};
+    pub use crate::survey::{paused_job, permits, read_stacks};
 }
 
 pub mod timers {

@@ -33,6 +33,8 @@ struct Open {
     worker: WorkerId,
     request: RequestId,
     silent: BTreeSet<PeerId>,
+    /// The job whose tasks it counts.
+    job: Option<JobId>,
     /// What every node is told once it has ended.
     sequel: Option<SurveyMessage>,
     /// `None` from a peer that was lost.
@@ -82,7 +84,8 @@ pub fn begin_survey(
     };
     let within = if silent.is_empty() { Default::default() } else { survey.within };
     rt.timers.set(Alarm::Survey(id), rt.now.saturating_add(within));
-    rt.surveys.open.insert(id, Open { by, worker, request, silent, sequel, answers: Vec::new() });
+    let job = if let Question::TasksLeft(job) = survey.question { Some(job) } else { None };
+    rt.surveys.open.insert(id, Open { by, worker, request, silent, job, sequel, answers: Vec::new() });
 }
 
 /// Nobody waits for the answers.
@@ -249,15 +252,29 @@ pub fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     }
 }
 
+/// A job whose tasks the attempt is counting, and a peer on which one of them is paused.
+pub fn paused_job(rt: &Runtime<impl Host>, by: Ticket) -> Option<(JobId, PeerId)> {
+    rt.surveys.open.values().filter(|it| it.by == by).filter_map(Open::paused_job).min()
+}
+
+impl Open {
+    fn paused_job(&self) -> Option<(JobId, PeerId)> {
+        let paused = self.answers.iter().filter(|(_, it)| matches!(it, Some(Answer::Paused)));
+        self.job.zip(paused.map(|(peer, _)| *peer).min())
+    }
+}
+
 pub fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
-    let Some(Open { by, worker, request, silent, sequel, answers }) = rt.surveys.open.remove(&id) else {
+    if let Some((by, is_held)) = rt.surveys.open.get(&id).map(|it| (it.by, it.paused_job().is_some())) {
+        agent::surveyed(rt, by, is_held);
+    }
+    let Some(Open { worker, request, silent, sequel, answers, .. }) = rt.surveys.open.remove(&id) else {
         return;
     };
     if let Some(sequel) = sequel {
         send_to_nodes(rt, sequel);
     }
     rt.timers.cancel(Alarm::Survey(id));
-    agent::surveyed(rt, by, answers.iter().any(|(_, it)| matches!(it, Some(Answer::Paused))));
     let all = answers.into_iter().chain(silent.into_iter().map(|peer| (peer, None)));
     let responses = all.map(|(peer, answer)| Response { peer, name: rt.peers.name_of(peer).into(), answer });
     requests::answer(rt, worker, request, Reply::Responses(responses.collect()));

@@ -2,12 +2,58 @@
 //!
 //! The launch is then a twin: it waits, and runs after the resume, as it would have with no debugger.
 
-use hopstep_protocol::debug::{AttemptAt, CallKey, Deeds, Fate, LaunchCommand, Who};
+use std::collections::{BTreeMap, VecDeque};
+
+use hopstep_protocol::debug::{AttemptAt, CallKey, Deed, Deeds, Fate, LaunchCommand, Who};
 
 use crate::engine::Engine;
 use crate::{Error, Result, Stop};
 
+const MAX_DOERS: usize = 4096;
+
+/// The latest debugged attempts that have themselves changed something, each with its chain.
+#[derive(Default)]
+pub(crate) struct Doers {
+    all: BTreeMap<AttemptAt, (Vec<AttemptAt>, Deeds)>,
+    order: VecDeque<AttemptAt>,
+}
+
+impl Doers {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn note(&mut self, chain: Vec<AttemptAt>, deed: Deed) {
+        let Some(&at) = chain.last() else { return };
+        let (_, deeds) = self.all.entry(at).or_insert_with(|| {
+            self.order.push_back(at);
+            (chain, Deeds::default())
+        });
+        deeds.add(deed);
+        for oldest in self.order.drain(..self.order.len().saturating_sub(MAX_DOERS)) {
+            self.all.remove(&oldest);
+        }
+    }
+}
+
 impl Engine {
+    /// Whether replaced work may have taken what the orphan gave, so that the retry would never get it.
+    fn may_be_consumed(&self, old: &[&Who], key: &CallKey, new: &[&Who]) -> bool {
+        let replaced = old.iter().find(|it| new.iter().all(|who| who.at != it.at));
+        let Some((replaced, orphan)) = replaced.zip(old.last()).filter(|_| key.deeds != Deeds::default())
+        else {
+            return false;
+        };
+        // Another orphan may be adopted too.
+        let is_kept = |at| self.retries.orphans.all.contains_key(at) && old.iter().all(|who| who.at != *at);
+        self.retries.doers.all.iter().any(|(at, (chain, deeds))| {
+            deeds.may_have_consumed(&key.deeds)
+                && chain.contains(&replaced.at)
+                && !chain.contains(&orphan.at)
+                && !is_kept(at)
+        })
+    }
+
     /// What the attempts in `new` that have taken the place of those in `old` have done.
     pub(super) fn resets<'a>(&'a self, old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = &'a Deeds> {
         let is_new = |who: &&&Who| old.iter().all(|it| it.at != who.at);
@@ -20,7 +66,7 @@ impl Engine {
 
     /// Whether the retry may have wiped out what the orphan has done so far.
     pub(super) fn is_undone(&self, old: &[&Who], key: &CallKey, new: &[&Who]) -> bool {
-        self.resets(old, new).any(|it| it.may_undo(&key.deeds))
+        self.resets(old, new).any(|it| it.may_undo(&key.deeds)) || self.may_be_consumed(old, key, new)
     }
 
     /// Whether an adoption would fail a ref that others may hold. Only an attempt that raised leaves its refs working.

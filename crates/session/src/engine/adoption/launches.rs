@@ -44,8 +44,8 @@ struct Launch {
     key: Option<CallKey>,
     /// The user has heard that it waits for a relative.
     is_reported: bool,
-    /// Its owner has heard that it waits for a pause.
-    awaits_pause: bool,
+    /// The pause for which its owner has heard that it waits.
+    awaits_pause: Option<AttemptAt>,
 }
 
 /// An orphan that a launch may stand for.
@@ -126,6 +126,7 @@ impl Engine {
             LaunchNotice::MayHaveReset(ticket, deed) => {
                 self.retries.resets.entry(at(ticket)).or_default().add(deed);
             }
+            LaunchNotice::MayHaveConsumed(chain, deed) => self.retries.doers.note(chain, deed),
             LaunchNotice::Withdrawn(task) => self.forget_launches(|owner, its| (owner, its) == (from, task)),
             LaunchNotice::OrphanKey { ticket, version, key, is_running } => {
                 self.on_orphan_key(at(ticket), version, key, is_running)
@@ -260,7 +261,8 @@ impl Engine {
     }
 
     fn end_undone_orphans(&mut self, launch: &Launch) {
-        if launch.question.chain.iter().all(|who| self.resets_by(who).next().is_none()) {
+        let may_reset = |who| self.resets_by(who).next().is_some();
+        if self.retries.doers.is_empty() && !launch.question.chain.iter().any(may_reset) {
             return;
         }
         let chain = self.retries.fates.chain(&launch.question.chain);
@@ -388,10 +390,13 @@ impl Engine {
     fn act_on(&mut self, launch: &mut Launch, decision: Decision, in_hand: &InHand) -> Option<Clearance> {
         let (task, report_at) = (launch.task, launch.asked_at + REPORT_TWIN_AFTER);
         let what = format!("keeps task {task} waiting, which a retried caller has launched");
-        let is_sure = matches!(decision, Decision::Relative(_, None))
-            || matches!(decision, Decision::Twin(_, None)) && self.now >= report_at;
-        if is_sure && !std::mem::replace(&mut launch.awaits_pause, true) {
-            self.tell_launch(launch.owner, LaunchCommand::AwaitsPause(task));
+        let pause = match &decision {
+            Decision::Relative(stop, None) => Some(stop.at()),
+            Decision::Twin(at, None) if self.now >= report_at => Some(*at),
+            _ => None,
+        };
+        if let Some(at) = pause.filter(|at| launch.awaits_pause.replace(*at) != Some(*at)) {
+            self.tell_launch(launch.owner, LaunchCommand::AwaitsPause(task, at));
         }
         match decision {
             Decision::Run => return Some(self.let_run(launch)),

@@ -44,6 +44,7 @@ pub(crate) struct Retries {
     pub lenders: Recent<AttemptAt, MAX_LENDERS>,
     /// What retries have told of, until there is no stop and no orphan.
     pub resets: BTreeMap<AttemptAt, Deeds>,
+    pub doers: super::deeds::Doers,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
     /// As the subscribers were last told.

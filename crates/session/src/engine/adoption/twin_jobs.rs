@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Guard, GuardNotice, Leaves, Standstill, Twins};
+use hopstep_protocol::debug::{
+    AttemptAt, Command, Guard, GuardNotice, LaunchCommand, Leaves, Standstill, Twins,
+};
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, Origin, PeerId};
 
@@ -213,6 +215,12 @@ impl Engine {
                 self.guards.twins.insert((job, from), twins);
             }
             GuardNotice::Twins(..) => {}
+            GuardNotice::Release(job) => {
+                let paused = Vec::from_iter(self.stops.held().filter(|it| it.job == job).map(|it| it.at()));
+                paused
+                    .into_iter()
+                    .for_each(|at| self.tell_launch(at.peer, LaunchCommand::Release(at.ticket)));
+            }
             GuardNotice::Borrowed => self.repeat_guards(from),
         }
     }
