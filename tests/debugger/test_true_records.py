@@ -6,6 +6,7 @@ import functools
 import json
 import time
 import warnings
+from datetime import datetime
 
 import psutil
 import pytest
@@ -219,3 +220,52 @@ def test_the_prompt_takes_a_quoted_label(cluster):
     job = recorded(same, 1, labels={"customer": "Acme Ltd"})
     commands = 'jobs --finished --label customer="Acme Ltd"\n'
     assert job in run_hopstep("debug", cluster=cluster, input=commands).stdout
+
+
+def test_a_launched_closure_with_other_values_is_a_difference(s, tmp_path):
+    @hopstep.remote
+    def quote(path):
+        rate = int(path.read_text())
+        return hopstep.get(hopstep.remote(lambda: rate).remote())
+
+    (tmp_path / "rate").write_text("2")
+    job = recorded(quote, tmp_path / "rate")
+    assert s.open(job, PATIENCE).differs is None
+    (tmp_path / "rate").write_text("9")
+    assert "holds rate=9 where the record's held rate=2" in s.open(job, PATIENCE).differs
+
+
+def test_an_earlier_childs_backtrace_has_no_other_launch(s):
+    @hopstep.remote
+    def quote():
+        first = same.remote(7)  # @first launch
+        return hopstep.get([first, same.remote(9)])
+
+    def lines_of_parent(stop):
+        return [it.line for it in stop.backtrace() if it.function == "quote"]
+
+    job = recorded(quote)
+    assert lines_of_parent(s.open(job, PATIENCE).into(None, PATIENCE)) == [line("first launch")]
+    assert lines_of_parent(s.open(job, PATIENCE).next().into("first", PATIENCE)) == [0]
+
+
+def test_an_expression_reads_the_records_clock(s):
+    @hopstep.remote
+    def quote():
+        now = time.time()
+        return now, datetime
+
+    job = recorded(quote)
+    stop = s.open(job, PATIENCE).next()
+    now = stop.value("now")
+    eventually(lambda: time.time() > now + 1)
+    assert stop.eval("datetime.now()") == repr(datetime.fromtimestamp(now))
+    # This one needs a sandbox, whose clock runs on from there.
+    assert stop.value("[time.time() for _ in 'a'][0]") - now < 0.5
+
+
+def test_a_function_from_the_prompt_sees_a_name_that_is_assigned_again(s):
+    stop = s.open(recorded(same, 1), PATIENCE)
+    for text in "rate = 5", "def price(km): return km * rate", "rate = 7":
+        stop.exec(text)
+    assert stop.eval("price(10)") == "70"

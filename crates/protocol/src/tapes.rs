@@ -76,6 +76,7 @@ pub enum Kind {
     Reading,
     Gauss,
     Actor,
+    Closure,
 }
 
 #[inline]

@@ -235,7 +235,7 @@ impl Invocation<'_, '_> {
         let py = self.function.py();
         crate::debug::confined::before_launch(py, self.function.get().name(), &mut call)?;
         if let Some(tape) = caller.tape() {
-            tape.note_launch(py, self.function.get().name(), &call)?;
+            tape.note_launch(self.function, &call)?;
         }
         let marking = crate::debug::gate::marking(py)?;
         if marking.is_some() || hopstep_tracer::is_active() {

@@ -25,8 +25,8 @@ use crate::StopKey;
 pub enum Goal {
     /// Before the first statement of the task or job with this id, or of the job in this file.
     Open(String),
-    /// The same place, in the task that has this result.
-    Child(ObjectId),
+    /// The same place, in the task that has this result. With whether the step has made its launch.
+    Child(ObjectId, bool),
     /// On the `return` that made the value of a ref, or of a parameter that was given as one.
     Back { from: StopKey, frame: usize, expression: String },
     /// In the task's parent, at its launch.

@@ -363,7 +363,7 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
             }
             Err(_) => (shared.player.load(Path::new(name))?.0.result(0), Halt::Entry),
         },
-        Goal::Child(id) => (*id, Halt::Into),
+        Goal::Child(id, _) => (*id, Halt::Into),
         Goal::Rerun { .. } => unreachable!("the engine orders a copy for it"),
         Goal::Back { from, frame, expression } => (shared.ref_of(*from, *frame, expression)?, Halt::Return),
         Goal::Up(_) => match from.and_then(|stop| Some((stop.parent?, stop.task))) {
@@ -383,16 +383,25 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
             "the record of {function} (task {task}) was too large to keep"
         )));
     }
-    let frames_of = |row: &Row| {
+    // Those of its launch of the task `below`, if the session has come through that.
+    let frames_of = |row: &Row, below: TaskId| {
         let (from, past) =
             from.and_then(|stop| Some((stop, stop.past.as_ref()?))).filter(|_| halt != Halt::Return)?;
-        let known = past.ancestors.iter().find(|(it, _)| it.task == row.task).map(|(_, frames)| frames);
-        known.or((from.task == row.task).then_some(&from.raw.paused.frames)).cloned()
+        if from.task == row.task {
+            return matches!(goal, Goal::Child(_, true)).then(|| from.raw.paused.frames.clone());
+        }
+        let belows = std::iter::once(from.task).chain(past.ancestors.iter().map(|(it, _)| it.task));
+        let mut known = past.ancestors.iter().zip(belows);
+        known
+            .find(|((it, _), its)| (it.task, *its) == (row.task, below))
+            .map(|((_, frames), _)| frames.clone())
     };
     let parents =
         Parents::among(&chosen.launchers, from.map(|stop| stop.task).into_iter().chain([tape.row.job.0]));
-    let ancestors = chosen.ancestors(&parents).into_iter();
-    let ancestors = ancestors.map(|row| (row.clone(), frames_of(row).unwrap_or_default())).collect();
+    let rows = chosen.ancestors(&parents);
+    let belows = std::iter::once(tape.row.task).chain(rows.iter().map(|it| it.task));
+    let with_frames = |(&row, below): (&&Row, _)| (row.clone(), frames_of(row, below).unwrap_or_default());
+    let ancestors = rows.iter().zip(belows).map(with_frames).collect();
     let (row, parent) = (tape.row.clone(), parents.of(&tape.row));
     let past = Arc::new(Past {
         row,

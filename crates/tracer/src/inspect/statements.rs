@@ -31,25 +31,29 @@ fn is_tasks(py: Python<'_>, scope: &Scope, name: &str) -> PyResult<bool> {
 
 /// The frame's names, and those of the input's own that they leave free.
 pub(crate) fn names<'py>(py: Python<'py>, scope: &Scope, input: &Input) -> PyResult<Bound<'py, PyDict>> {
-    let frames = namespace(py, scope)?;
-    let names = frames.copy()?;
+    let (names, mut globals) = (namespace(py, scope)?.copy()?, Vec::new());
     for (name, pickle) in &input.scratch {
         if !is_tasks(py, scope, name)? {
-            names.set_item(name, load(pickle, &frames)?.get_item(0)?)?;
+            names.set_item(name, load(py, pickle, &mut globals)?.get_item(0)?)?;
         }
     }
+    // A function that was defined at the prompt sees them as they are now, not as they were pickled.
+    globals.iter().try_for_each(|it| it.call_method1("update", (&names,)).map(drop))?;
     Ok(names)
 }
 
-/// A function that was defined at the prompt sees the frame's names as they are now, not as they were pickled.
-fn load<'py>(pickle: &[u8], frames: &Bound<'py, PyDict>) -> PyResult<Bound<'py, PyAny>> {
-    let py = frames.py();
+/// `globals` gains those of each function in it that was defined at the prompt.
+fn load<'py>(
+    py: Python<'py>,
+    pickle: &[u8],
+    globals: &mut Vec<Bound<'py, PyAny>>,
+) -> PyResult<Bound<'py, PyAny>> {
     let file = import(py, "_io")?.call_method1("BytesIO", (PyBytes::new(py, pickle),))?;
     let unpickler = import(py, "pickle")?.call_method1("Unpickler", (file,))?;
     let value = unpickler.call_method0("load")?;
     for part in unpickler.getattr("memo")?.call_method0("copy")?.cast::<PyDict>()?.values() {
         if is_builtin(&part, &["function"]) && Code(part.getattr("__code__")?).file()? == PROMPT {
-            part.getattr("__globals__")?.call_method1("update", (frames,))?;
+            globals.push(part.getattr("__globals__")?);
         }
     }
     Ok(value)

@@ -17,13 +17,14 @@ use hopstep_protocol::actors::{ActorReply, ActorRequest, Sought};
 use hopstep_protocol::tapes::{Entry, Kind, MAX_SCRIPT_BYTES, Take, Taped, key, key_of_refs};
 use hopstep_protocol::wire::{self, SHARED_BYTES};
 use hopstep_protocol::worker::{Ending, FromWorker, Reply};
-use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, TaskId};
+use hopstep_protocol::{Call, Function, JobId, ObjectId, Outcome, Payload, TaskId};
 use hopstep_ring::FileName;
 use hopstep_tracer::Given;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
+use crate::function::RemoteFunction;
 use crate::worker::{Attempt, Worker};
 
 /// How many attempts in this process are in their functions with a tape.
@@ -84,6 +85,8 @@ struct Written {
     started: Option<Duration>,
     minted: Option<(TaskId, u64)>,
     launches: u32,
+    /// Those that it has launched.
+    functions: FxHashSet<Function>,
     given: Vec<Given>,
     /// Those of `random` whose states follow from the tape, by address.
     generators: FxHashSet<usize>,
@@ -159,12 +162,38 @@ impl Tape {
     }
 
     #[inline(never)]
-    pub fn note_launch(&self, py: Python<'_>, function: &str, call: &Call) -> PyResult<()> {
+    pub fn note_launch(&self, remote: &Bound<'_, RemoteFunction>, call: &Call) -> PyResult<()> {
+        let (py, function) = (remote.py(), remote.get().name());
         // Saved jobs and actors' calls have no place in the job's tree.
         let is_child = JobId(call.task).client().is_some() && call.options.actor().is_none();
         self.written.lock().launches += u32::from(is_child);
         self.note_made(call.task, function, &call.args.bytes, &call.deps);
+        // A task runs whether or not that can be read.
+        _ = self.note_closure(remote, call);
         replay::get().map_or(Ok(()), |replay| replay.reach_launch(py, call.task))
+    }
+
+    /// What a nested function holds is as good as arguments. It is noted once for launches that share a pickle.
+    fn note_closure(&self, remote: &Bound<'_, RemoteFunction>, call: &Call) -> PyResult<()> {
+        let (py, key) = (remote.py(), key_of_refs(Kind::Closure, &[ObjectId(call.task)]));
+        let recorded = replay::get().and_then(|replay| Some((replay, replay.take(key)?)));
+        let is_new = || self.written.lock().functions.insert(call.function);
+        let function = remote.get().function(py)?;
+        if !(recorded.is_some() || replay::get().is_none() && is_new())
+            || !function.getattr("__code__")?.getattr("co_qualname")?.contains("<locals>")?
+        {
+            return Ok(());
+        }
+        let _unseen = hopstep_tracer::unseen();
+        let pickle =
+            crate::imported!(py, "hopstep._debugged._closures", "as_arguments")?.call1((function,))?;
+        let pickle: &[u8] = pickle.extract()?;
+        match recorded {
+            Some((replay, Entry::Bytes(then))) => replay.compare_closure(remote.get().name(), [pickle, then]),
+            _ if pickle.len() < SHARED_BYTES => self.write(key, &Entry::Bytes(pickle)),
+            _ => {}
+        }
+        Ok(())
     }
 
     /// A launch, or with no function a `put`.

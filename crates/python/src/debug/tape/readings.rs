@@ -3,13 +3,15 @@
 //! A process gets the stand-ins with its first recorded task. For any other task each costs a load and a branch.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::tapes::Entry;
+use hopstep_tracer::in_sandbox;
 use parking_lot::Mutex;
 use pyo3::ffi::{self, PyObject};
 use pyo3::prelude::*;
@@ -72,6 +74,8 @@ static ORIGINALS: [OnceLock<(Function, c_int)>; STAND_INS.len()] =
     [const { OnceLock::new() }; STAND_INS.len()];
 /// In a run from a tape: by how much each clock's last taped reading was ahead of the real one.
 static AHEAD: Mutex<[f64; STAND_INS.len()]> = Mutex::new([0.0; STAND_INS.len()]);
+/// And each clock's last taped reading, in seconds.
+static LAST: Mutex<BTreeMap<&[u8], f64>> = Mutex::new(BTreeMap::new());
 
 thread_local! {
     static IS_UNTAPED: Cell<bool> = const { Cell::new(false) };
@@ -144,6 +148,16 @@ unsafe extern "C-unwind" fn stand_in<const N: usize>(
             _ => false,
         }
     };
+    let is_reading = || role == Role::Reads || matches!(role, Role::ReadsUnlessGiven(at) if !is_given(at));
+    if replay::get().is_some() && is_of_expression(N) && is_reading() {
+        // SAFETY: Python's lock is held, and the original gives a new reference.
+        let then = Python::attach(|py| {
+            untaped(|| as_at_the_stop(N, unsafe { Bound::from_owned_ptr_or_err(py, call()) }?))
+                .map(Bound::into_ptr)
+                .map_err(|it| it.restore(py))
+        });
+        return then.unwrap_or(std::ptr::null_mut());
+    }
     match role {
         Role::ReadsUnlessGiven(index) if is_given(index) => call(),
         Role::Reads | Role::ReadsUnlessGiven(_) => {
@@ -176,6 +190,55 @@ unsafe extern "C-unwind" fn stand_in<const N: usize>(
         Role::Sleeps => {
             replay::get().and_then(|_| with_tape(skip_sleep)).flatten().map_or_else(call, Py::into_ptr)
         }
+    }
+}
+
+fn note_last(py: Python<'_>, source: usize, taped: Option<&Entry>) {
+    let name = STAND_INS[source].2.to_bytes();
+    let seconds = match taped {
+        Some(Entry::Float(then)) => Some(*then),
+        Some(Entry::Int(then)) => Some(*then as f64 / 1e9),
+        Some(Entry::Pickle(then)) if name == b"now" => {
+            unpickle(py, then).and_then(|it| it.call_method0("timestamp")?.extract()).ok()
+        }
+        _ => None,
+    };
+    LAST.lock().extend(seconds.map(|it| (clock_of(source), it)));
+}
+
+fn clock_of(source: usize) -> &'static [u8] {
+    match STAND_INS[source].2.to_bytes() {
+        b"now" | b"utcnow" | b"today" | b"localtime" | b"gmtime" | b"ctime" | b"asctime" => b"time",
+        name => name.strip_suffix(b"_ns").unwrap_or(name),
+    }
+}
+
+/// One that needs no sandbox can read only the time of day.
+fn is_of_expression(source: usize) -> bool {
+    !IS_UNTAPED.get() && (in_sandbox() || (hopstep_tracer::is_unseen() && clock_of(source) == b"time"))
+}
+
+/// Each clock has the task's last reading of it, or else its start. In a sandbox it runs on, as that may wait.
+fn as_at_the_stop<'py>(source: usize, real: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    static FIRST_READ: OnceLock<Instant> = OnceLock::new();
+    let (py, clock, name) = (real.py(), clock_of(source), STAND_INS[source].2.to_bytes());
+    let started = replay::get().and_then(|it| it.row.times).filter(|_| clock == b"time");
+    let last = LAST.try_lock().and_then(|it| it.get(clock).copied());
+    let Some(last) = last.or(started.map(|it| it[0].as_secs_f64())) else { return Ok(real) };
+    let then =
+        last + if in_sandbox() { FIRST_READ.get_or_init(Instant::now).elapsed().as_secs_f64() } else { 0.0 };
+    let time = hopstep_tracer::import(py, "time")?;
+    match name {
+        b"now" => real.get_type().call_method1("fromtimestamp", (then, real.getattr("tzinfo")?)),
+        b"today" => real.get_type().call_method1("fromtimestamp", (then,)),
+        b"utcnow" => {
+            let epoch = real.get_type().call1((1970, 1, 1))?;
+            epoch.add(hopstep_tracer::import(py, "datetime")?.call_method1("timedelta", (0, then))?)
+        }
+        b"asctime" | b"ctime" => time.call_method1("ctime", (then,)),
+        b"localtime" | b"gmtime" => time.call_method1(&*String::from_utf8_lossy(name), (then,)),
+        _ if real.is_instance_of::<PyInt>() => ((then * 1e9) as i64).into_bound_py_any(py),
+        _ => then.into_bound_py_any(py),
     }
 }
 
@@ -225,6 +288,7 @@ fn read(tape: &Tape, source: usize, real: &Bound<'_, PyAny>) -> PyResult<Option<
         return Ok(None);
     };
     let taped = replay.take(key);
+    note_last(py, source, taped.as_ref());
     match (&taped, &entry) {
         (Some(Entry::Float(then)), Entry::Float(now)) => AHEAD.lock()[source] = then - now,
         (Some(Entry::Int(then)), Entry::Int(now)) => AHEAD.lock()[source] = then.saturating_sub(*now) as f64,

@@ -233,6 +233,14 @@ impl Replay {
         }
     }
 
+    pub(super) fn compare_closure(&self, function: &str, pickles: [&[u8]; 2]) {
+        if !is_same_value(pickles[0], pickles[1]) {
+            let [now, then] =
+                where_they_differ(pickles.map(|it| hopstep_pickled::arguments(it, SEARCHED_WIDTH)));
+            self.differ(format!("it launches a {function} that holds {now} where the record's held {then}"));
+        }
+    }
+
     pub(super) fn end(&self, ending: Ending, was_called: bool) -> Ending {
         let outcomes = match &ending {
             Ending::Returned(values) => values.iter().cloned().map(Outcome::Value).collect(),

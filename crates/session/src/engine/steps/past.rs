@@ -17,7 +17,7 @@ impl Engine {
             Goal::Back { from, .. } | Goal::Up(from) | Goal::Rerun { from, .. } => {
                 Some(self.stops.usable(*from)?)
             }
-            Goal::Open(_) | Goal::Child(_) => None,
+            Goal::Open(_) | Goal::Child(..) => None,
         };
         let task = from.as_ref().map_or(TaskId { origin: self.me.0, serial: 0 }, |stop| stop.task);
         let id = StepId(self.next_serial());
@@ -41,7 +41,9 @@ impl Engine {
         let Some(from) = step.origin().filter(|stop| stop.past.is_some()).cloned() else { return };
         step.waiting_for = WAITING_FOR.into();
         step.depends.clear();
-        self.outputs.push_back(Output::Revisit(id, Goal::Child(child), Some(from)));
+        // A step into an earlier child leaves its stop where it is.
+        let is_launch = !self.stops.is_moving(from.key, id);
+        self.outputs.push_back(Output::Revisit(id, Goal::Child(child, is_launch), Some(from)));
     }
 
     /// Before this job is launched to run a tape. False if the step is over.
