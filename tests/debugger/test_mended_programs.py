@@ -1,6 +1,7 @@
 """`retry --code` saves what the fixed program gives, or refuses by name before the key moves."""
 
 import json
+import socket
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
@@ -451,3 +452,39 @@ def test_a_second_fix_is_merged_with_the_clients_own_code(retry, tmp_path):
         in again([NOK, ("= 20", "= 25")], second).stderr
     )
     assert saved(tmp_path) == [200, True, 25]
+
+
+CONNECTS = """
+import socket
+LINK = socket.create_connection(("127.0.0.1", {port}))
+DRY = False
+FEE = {fee}
+ALL = dict(peer=len(LINK.getpeername()) * {fee})
+"""
+
+
+@pytest.mark.parametrize("setting", ["DRY = True", "FEE = 1"])
+def test_a_rerun_checks_a_module_whose_import_connects(s, tmp_path, cluster, setting):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        for folder, fee in ("old", 15), ("fix", 16):
+            (tmp_path / folder).mkdir()
+            text = CONNECTS.format(port=server.getsockname()[1], fee=fee)
+            (tmp_path / folder / "rates.py").write_text(text)
+        script = f"""
+import rates
+rates.{setting}
+import hopstep
+ref = hopstep.remote(lambda: (rates.DRY, rates.FEE, rates.ALL)).options(record=True).remote()
+hopstep.get(ref)
+print(hopstep.job(ref).id)
+"""
+        (tmp_path / "old/main.py").write_text(script)
+        stop = s.open(
+            run_script(tmp_path / "old/main.py", cluster=cluster).stdout.strip(), PATIENCE
+        )
+        if setting == "FEE = 1":
+            with pytest.raises(ValueError, match=r"the fix changes rates\.FEE"):
+                stop.rerun(tmp_path / "fix", PATIENCE)
+        else:
+            stop = stop.rerun(tmp_path / "fix", PATIENCE).allow(PATIENCE)
+            assert stop.eval("rates.DRY, rates.FEE, rates.ALL") == "(True, 16, {'peer': 32})"

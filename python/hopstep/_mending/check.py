@@ -42,15 +42,19 @@ def probes(
         blind = yield from probe(order._replace(probe="old", is_blind=True), old.node)
         if blind.failed.keys() < old.failed.keys():
             old, order = blind, order._replace(is_blind=True)
+    if old.failed and is_confined:
+        order = order._replace(skips=True, is_blind=False)
+        old = yield from probe(order._replace(probe="old"), old.node)
     assert old.inputs
-    lines = set() if order.is_blind else old.inputs.lines
+    lines = set() if order.is_blind or order.skips else old.inputs.lines
     order = order._replace(reach=program.reach(old.inputs._replace(lines=lines)))
     homes = {name for name, it in modules.items() if it[1] != it[2]}
     failed = [f"{it} ({old.failed[it]})" for it in sorted(old.failed.keys() & homes)]
-    if failed and not is_confined:
+    if failed:
         raise ValueError(f"the fix cannot be checked, as {old.node} cannot import {failed[0]}")
     digests = tuple((path, digest_of_file(str(it))) for path, it in at_home.items())
-    trial = order._replace(probe="new", loads=not old.failed, at_home=digests, earlier=(old.found,))
+    loads = not (old.failed or order.skips)
+    trial = order._replace(probe="new", loads=loads, at_home=digests, earlier=(old.found,))
     new = yield from probe(trial, old.node)
     if new.problems:
         # A value that each import makes anew, such as a time, is no conflict.
@@ -61,11 +65,6 @@ def probes(
         rest = f" (and {more} more)" if more else ""
         raise ValueError(f"{new.problems[0]}{rest}. {ADVICE}")
     notices = [f"the client's values are kept for {_listed(new.kept)}"] if new.kept else []
-    if old.failed and is_confined:
-        notices.append(
-            f"{_listed(sorted(old.failed))} cannot be imported without an effect, so it is not "
-            "checked that the copy has both your fix and the client's settings there"
-        )
     final = order._replace(plan=new.plan, reach=order.reach._replace(writes=()))
     return pickle.dumps(final), notices
 

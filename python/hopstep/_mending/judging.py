@@ -121,7 +121,7 @@ class Judge:
         is_assigned = is_seen or any(it.by == CLIENT for it in at)
         is_affected = any(it.is_affected for it in made)
         if not (is_assigned or is_of_process):
-            if is_affected and (self._order.is_blind or not is_steady):
+            if is_affected and (self._order.is_blind or self._order.skips or not is_steady):
                 return Owner.FIX, None
             if not is_steady:
                 return Owner.NOBODY, None

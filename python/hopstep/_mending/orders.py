@@ -90,6 +90,8 @@ class Order(NamedTuple):
     needs: Needs | None = None
     # The old code can no longer be imported, so the "old" probes have the new.
     is_blind: bool = False
+    # A confined probe leaves out the statements that raise, as an effect does there.
+    skips: bool = False
     # For a probe: "old" or "new", and whether it loads the job's function.
     probe: str | None = None
     loads: bool = False

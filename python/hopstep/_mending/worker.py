@@ -1,5 +1,6 @@
 """The start of a worker whose bundle has an `Order`."""
 
+import ast
 import pickle
 from collections.abc import Callable
 from types import CodeType, FunctionType
@@ -12,11 +13,14 @@ from hopstep._mending import functions, probes, state
 from hopstep._mending.orders import Order, Plan, Reach
 from hopstep._modules import _restore
 from hopstep._pickles import _script_globals
+from hopstep._workers import _importer
 
 
 def start(pickled: bytes) -> tuple[Callable[..., bytes] | None, bool]:
     """Gives what a probe calls in place of the task's function, and whether that is loaded."""
     order: Order = pickle.loads(pickled) if pickled else _of_0_7()
+    if order.probe and order.skips:
+        _skip_what_raises()
     if order.probe == "old":
         return probes.of_old_code(order), False
     functions.order = order
@@ -38,6 +42,20 @@ def _of_0_7() -> Order:
     path, _ = bundle.module("__main__") or ("", False)
     modules = [it for it in _restore._state.order if it in _restore._state.sections]
     return Order({path: bundle.read(path) or b""}, Reach(), modules, Plan({}, {}, set(), set()))
+
+
+def _skip_what_raises() -> None:
+    """What they would have made then counts as the client's, unless the fix feeds it."""
+
+    @state.instead_of(_importer._Loader, "get_code")
+    def get_code(_: Any, loader: Any, name: str) -> CodeType:
+        tree = ast.parse(loader.get_data(loader.path), path := loader._clients_path)
+        for at, statement in enumerate(tree.body):
+            is_first = isinstance(statement, ast.ImportFrom) and statement.module == "__future__"
+            if not is_first and not isinstance(getattr(statement, "value", None), ast.Constant):
+                guard: Any = ast.parse("try: pass\nexcept (Exception, SystemExit): pass").body[0]
+                guard.body, tree.body[at] = [statement], guard
+        return compile(tree, path, "exec", dont_inherit=True)
 
 
 def _renew_functions() -> None:
