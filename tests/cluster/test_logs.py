@@ -89,7 +89,9 @@ def test_a_flood_displaces_only_its_own_users_lines_and_roles_apply(make_cluster
             print(number, "x" * 8000, flush=True)
 
     hopstep.init(bob, log_to_driver=False)
-    kept = [int(text.split()[0]) for text in texts(bob, run(flood))]
+    mark, *rest = texts(bob, run(flood))
+    assert "earlier lines were dropped" in mark
+    kept = [int(text.split()[0]) for text in rest]
     assert 1500 < len(kept) < 2100 and kept == list(range(2500))[-len(kept) :]
     assert texts(ada, quiet) == texts(cleo, quiet) == ["ada's price"]
     refused = run_hopstep("logs", quiet, cluster=bob, check=False)

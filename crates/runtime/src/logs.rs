@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hopstep_protocol::logs::{Entry, Page, Wanted};
 use hopstep_protocol::survey::Answer;
-use hopstep_protocol::{Identity, Labels};
+use hopstep_protocol::{Identity, Labels, Stream};
 use smol_str::SmolStr;
 
 use crate::survey::permits;
@@ -12,6 +12,9 @@ use crate::survey::permits;
 const MAX_BYTES: usize = 16 << 20;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 const MAX_TEXT_BYTES: usize = 256 << 10;
+/// So many of a user's tasks are known to have lost lines.
+const MAX_MARKS: usize = 1024;
+const MARK: &str = "[hopstep: earlier lines were dropped, as this node's log was full]\n";
 
 #[derive(Default)]
 pub struct Logs {
@@ -23,6 +26,18 @@ pub struct Logs {
 struct Ring {
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// The last dropped line of each run of one task's lines, with no text.
+    marks: VecDeque<Entry>,
+}
+
+impl Ring {
+    fn note_dropped(&mut self, entry: Entry) {
+        self.marks.pop_back_if(|it| (it.task, it.call) == (entry.task, entry.call));
+        if self.marks.len() == MAX_MARKS {
+            self.marks.pop_front();
+        }
+        self.marks.push_back(Entry { text: Box::default(), ..entry });
+    }
 }
 
 /// A queue may be half empty.
@@ -51,6 +66,7 @@ impl Logs {
         {
             ring.bytes -= size(&oldest);
             self.bytes -= size(&oldest);
+            ring.note_dropped(oldest);
             if ring.entries.capacity() > 3 * ring.entries.len() {
                 ring.entries.shrink_to(2 * ring.entries.len());
             }
@@ -59,15 +75,24 @@ impl Logs {
 
     pub fn page(&self, asker: &Identity, wanted: &Wanted, after: u64) -> Answer {
         let (mut found, mut refusal) = (Vec::new(), None);
-        for (user, Ring { entries, .. }) in &self.rings {
+        let mut marks = Vec::new();
+        for (user, Ring { entries, marks: dropped, .. }) in &self.rings {
             let new = entries.range(entries.partition_point(|it| it.serial <= after)..);
             let mut named = new.filter(|it| wanted.includes(it));
             if permits(asker, user) {
                 found.extend(named);
+                let mut dropped = dropped.iter().rev().take_while(|it| it.serial > after);
+                let last = dropped.find(|it| wanted.includes(it));
+                marks.extend(last.map(|it| Entry {
+                    text: MARK.into(),
+                    stream: Stream::Stderr,
+                    ..it.clone()
+                }));
             } else if wanted.id.is_some() && named.next().is_some() {
                 refusal = Some(Answer::Forbidden(user.clone()));
             }
         }
+        found.extend(&marks);
         found.sort_by_key(|it| it.serial);
         let mut bytes = 0;
         let fits = |entry: &&&Entry| {
