@@ -150,11 +150,11 @@ unsafe extern "C-unwind" fn stand_in<const N: usize>(
     };
     let is_reading = || role == Role::Reads || matches!(role, Role::ReadsUnlessGiven(at) if !is_given(at));
     if replay::get().is_some() && is_of_expression(N) && is_reading() {
-        // SAFETY: Python's lock is held, and the original gives a new reference.
         let then = Python::attach(|py| {
-            untaped(|| as_at_the_stop(N, unsafe { Bound::from_owned_ptr_or_err(py, call()) }?))
-                .map(Bound::into_ptr)
-                .map_err(|it| it.restore(py))
+            // SAFETY: Python's lock is held, and the original gives a new reference.
+            let real = unsafe { Bound::from_owned_ptr_or_err(py, call()) };
+            let then = real.and_then(|real| untaped(|| as_at_the_stop(N, real)));
+            then.map(Bound::into_ptr).map_err(|it| it.restore(py))
         });
         return then.unwrap_or(std::ptr::null_mut());
     }
