@@ -82,24 +82,6 @@ def test_a_tasks_subprocess_can_sync_its_output(make_cluster):
     expect(result(run.remote()), 0)
 
 
-@known("only the node of a parent that has returned can retry a child whose ref it did not return")
-def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_path):
-    @hopstep.remote(node="n2")
-    def book():
-        note(tmp_path / "began")
-        until(lambda: "n1" not in hopstep.nodes())
-        # Its node has heard of the loss, so an attempt that it has given up gets no answer.
-        hopstep.get(hopstep.remote(node="n2")(abs).remote(0))
-        note(tmp_path / "booked")
-
-    cluster = make_cluster(3, 1, node="n0")
-    result(hopstep.remote(node="n1")(lambda: book.remote() and None).remote())
-    first_line(tmp_path / "began")
-    cluster.kill("n1")
-    cluster.wait_for_state("n1", "lost")
-    expect(until((tmp_path / "booked").exists, 10), True)
-
-
 def test_a_job_can_be_retried_after_a_cancel_of_its_frozen_client(make_cluster, write_script):
     cluster = make_cluster(1)
     source = """

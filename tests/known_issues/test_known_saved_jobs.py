@@ -94,60 +94,6 @@ def test_a_retry_waits_for_work_that_the_old_job_handed_on(make_cluster, tmp_pat
         note(tmp_path / "answered")
 
 
-@known("only an error that is final and has a caller carries the unread children up")
-@pytest.mark.parametrize("raiser", ["the top-level task", "an attempt that is retried"])
-def test_a_saved_jobs_unread_child_outlives_a_raisers_machine(make_cluster, tmp_path, raiser):
-    @hopstep.remote(node="n2", num_cpus=0)
-    def audit():
-        note(tmp_path / "began")
-        until(lambda: "n1" not in hopstep.nodes())
-        # Its node has heard of the loss, so an attempt that it has given up gets no answer.
-        hopstep.get(hopstep.remote(node="n2")(abs).remote(0))
-        note(tmp_path / "audited")
-
-    @hopstep.remote(node="n1", retry_exceptions=raiser != "the top-level task")
-    def refuse():
-        if hopstep.current().attempt == 1:
-            audit.remote()
-            raise KeyError
-        note(tmp_path / "retried")
-
-    cluster = make_cluster(3, 1, node="n0")
-    if raiser == "the top-level task":
-        with pytest.raises(KeyError):
-            hopstep.submit(refuse).result(PATIENCE)
-    else:
-        hopstep.submit(hopstep.remote(node="n0")(lambda: hopstep.get(refuse.remote())))
-        first_line(tmp_path / "retried")
-    first_line(tmp_path / "began")
-    cluster.kill("n1")
-    cluster.wait_for_state("n1", "lost")
-    expect(until((tmp_path / "audited").exists, 10), True)
-
-
-@known("the error carries the children as refs, and a saved result is stored with all its refs")
-def test_a_raisers_unread_children_are_no_part_of_a_saved_result(make_cluster, tmp_path):
-    @hopstep.remote
-    def scan():
-        until((tmp_path / "raised").exists)
-        return bytes(897 << 20)
-
-    @hopstep.remote
-    def refuse():
-        scan.remote()
-        raise KeyError
-
-    def order():
-        hopstep.wait([ref := refuse.remote()])
-        note(tmp_path / "raised")
-        return [ref]
-
-    make_cluster(1, 2)
-    job = hopstep.submit(order)
-    got = outcome(lambda: result(job.result(PATIENCE)[0]), KeyError, RefusedError)
-    expect(got, "KeyError")
-
-
 def test_a_second_cancel_does_not_deny_an_attempt_on_a_frozen_node(make_cluster, tmp_path):
     cluster = make_cluster(4, 1, node="n0")
     job = hopstep.submit(hopstep.remote(node="n3")(charge), tmp_path)

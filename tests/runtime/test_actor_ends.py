@@ -13,7 +13,8 @@ from actor_classes import Ledger, await_file
 import hopstep
 from hopstep import get
 from hopstep.exceptions import ActorDiedError, ActorUnavailableError
-from support import PATIENCE, eventually, is_running, run_hopstep
+from hopstep.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from support import PATIENCE, eventually, is_running, run_hopstep, run_script
 
 # An interrupted task has 5 s.
 LONGER_THAN_A_TASKS_CLEAN_UP = 5.5
@@ -155,3 +156,46 @@ def test_kill_ends_a_process_that_is_in_its_exit_handlers(cluster, tmp_path):
     hopstep.wait([till.apply.remote(sys.exit)])
     hopstep.kill(till)
     eventually(lambda: not is_running(pid), 30)
+
+
+@pytest.mark.parametrize("maker", ["this script", "a script that exits"])
+def test_a_namesake_finds_what_it_saved(shared_cluster, write_script, tmp_path, maker):
+    tills = Till.options(name=tmp_path.name, namespace="shop")
+    source = f"""
+        import atexit, pathlib, time, hopstep
+
+        @hopstep.remote(name={tmp_path.name!r}, namespace="shop")
+        class Till:
+            def __init__(self, path):
+                atexit.register(lambda: (time.sleep(3), path.write_text("5")))
+
+        till = Till.remote(pathlib.Path({str(tmp_path / "total")!r}))
+        hopstep.get(till.__ray_ready__.remote())
+    """
+    with hopstep.init(shared_cluster.file):
+        if maker == "this script":
+            get(tills.remote(tmp_path / "total", 1).add.remote(5))
+        else:
+            run_script(write_script(source), cluster=shared_cluster)
+        # Until then the name is taken.
+        eventually(lambda: is_free(tmp_path.name), PATIENCE)
+        assert get(tills.remote(tmp_path / "total", 0).add.remote(1)) == 6
+
+
+def is_free(name):
+    try:
+        return not hopstep.get_actor(name, namespace="shop")
+    except ValueError:
+        return True
+
+
+def test_a_drain_ends_one_that_may_run_nowhere_else(make_cluster, tmp_path):
+    cluster = make_cluster(node="n0")
+    pin = NodeAffinitySchedulingStrategy("n2", soft=False)
+    till = Till.options(scheduling_strategy=pin, max_restarts=3).remote(tmp_path / "total", 0)
+    get(till.add.remote(5))
+    busy = hopstep.remote(node="n2")(await_file).remote(tmp_path / "total")
+    run_hopstep("drain", "n2", cluster=cluster)
+    get(busy)
+    with pytest.raises(ActorDiedError, match="soft=False"):
+        get(till.add.remote(1), timeout=PATIENCE)

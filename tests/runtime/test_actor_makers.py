@@ -9,7 +9,7 @@ from actor_classes import Ledger
 import hopstep
 from hopstep import get
 from hopstep.exceptions import ActorDiedError, RayError
-from support import PATIENCE, eventually, is_running
+from support import PATIENCE, eventually, is_running, run_script
 
 
 def make(**options):
@@ -54,3 +54,25 @@ def test_it_ends_with_a_task_only_if_that_loses_its_process(cluster, end):
     else:
         with pytest.raises(ActorDiedError, match="the task that made it"):
             eventually(lambda: get(child.read.remote()) is None, PATIENCE)
+
+
+def test_actors_that_hold_each_other_end_with_their_tasks_client(shared_cluster, write_script):
+    script = write_script("""
+        import os, hopstep
+
+        @hopstep.remote
+        class Trainer:
+            def meet(self, peer):
+                self.peer = peer
+                return os.getpid()
+
+        @hopstep.remote
+        def train():
+            one, other = Trainer.remote(), Trainer.remote()
+            return hopstep.get([one.meet.remote(other), other.meet.remote(one)])
+
+        print(*hopstep.get(hopstep.remote(lambda: hopstep.get(train.remote())).remote()))
+    """)
+    pids = [int(pid) for pid in run_script(script, cluster=shared_cluster).stdout.split()]
+    assert len(pids) == 2
+    eventually(lambda: not any(map(is_running, pids)), PATIENCE)

@@ -246,3 +246,22 @@ def test_an_actor_keeps_a_ref_without_the_node_that_passed_it_on(make_cluster, t
     cluster.wait_for_state("n2", "lost")
     (tmp_path / "go").touch()
     assert get(keeper.__ray_call__.remote(lambda it: get(it.entries[0])), timeout=PATIENCE) == [120]
+
+
+@pytest.mark.parametrize("is_known", [False, True], ids=["its first call", "a later one"])
+def test_a_returned_call_is_sent_again_if_its_task_and_its_actor_shared_a_node(
+    make_cluster, tmp_path, is_known
+):
+    @hopstep.remote(node="n1")
+    def order():
+        if is_known:
+            get(desk.read.remote())
+        return desk.stall.remote(tmp_path)
+
+    cluster = make_cluster(node="n0")
+    desk = Ledger.options(node="n1", max_restarts=1, max_task_retries=1).remote()
+    booking = get(order.remote())
+    eventually((tmp_path / "began").exists, PATIENCE)
+    cluster.kill("n1")
+    (tmp_path / "go").touch()
+    assert get(booking, timeout=PATIENCE) is None

@@ -64,3 +64,38 @@ def test_one_that_waits_for_a_gpu_holds_up_no_drain(make_cluster):
     run_hopstep("drain", "n0", cluster=cluster)
     hopstep.kill(serving)
     assert get(standby.read.remote(), timeout=PATIENCE) == ["standby"]
+
+
+@pytest.mark.parametrize("node", ["n0", "n3"])
+def test_the_refs_in_an_argument_that_was_pending_outlive_their_client(grown, write_script, node):  # noqa: F811
+    script = write_script(f"""
+        import time, hopstep
+        hopstep.init(namespace="deploy", node="n4")
+
+        @hopstep.remote(lifetime="detached", max_restarts=-1, name="model", node="{node}")
+        class Model:
+            def __init__(self, shards):
+                self.weights = hopstep.get(shards)
+
+            def read(self):
+                return self.weights
+
+        @hopstep.remote
+        def load():
+            while not is_made():
+                time.sleep(0.01)
+            return [hopstep.put(5), hopstep.put(6)]
+
+        def is_made():
+            try:
+                return hopstep.get_actor("model")
+            except ValueError:
+                return None
+
+        hopstep.get(Model.remote(load.remote()).read.remote())
+    """)
+    run_script(script, cluster=grown)
+    model = hopstep.get_actor("model", namespace="deploy")
+    for name in sorted({"n0", node}):
+        lose(grown, name, "drain")
+    assert get(model.read.remote(), timeout=PATIENCE) == [5, 6]

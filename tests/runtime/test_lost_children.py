@@ -1,10 +1,13 @@
-"""In a plain job, a child that is lost after its parent has ended is reported."""
+"""A child outlives the machine of its ended parent, or else its loss is reported."""
 
 import json
+import os
+import time
 
 import pytest
 
 import hopstep
+from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, eventually, run_hopstep
 from traces import lines, note, until
 
@@ -39,17 +42,70 @@ def await_report(cluster, capfd, folder, words):
     assert words in "".join(printed)
 
 
-@pytest.mark.parametrize("caller", [None, "n0", "n1"])
-def test_a_child_that_is_lost_with_its_parents_machine(make_cluster, tmp_path, capfd, caller):
+def lose(cluster, folder, *names):
+    assert until((folder / "began").exists)
+    # No event shows that a standby has the child, which it gets 5 ms after the parent's end.
+    for name in hopstep.nodes():
+        result(hopstep.remote(node=name, num_cpus=0)(lambda: time.sleep(0.05)).remote())
+    cluster.kill(*names)
+    eventually(lambda: not set(names) & set(hopstep.nodes()), PATIENCE, "the eviction")
+
+
+def assert_booked(cluster, capfd, folder, papers="[]"):
+    note(folder / "go")
+    assert eventually(lambda: lines(folder / "booked"), PATIENCE, "the booking")[0] == papers
+    assert losses(cluster) == []
+    assert "was lost" not in capfd.readouterr().err
+
+
+@hopstep.remote(node="n2", num_cpus=0)
+def book_late(folder, papers=()):
+    """Only a retry gets to book."""
+    note(folder / "began", hopstep.current().task_id)
+    until(lambda: hopstep.current().attempt > 1)
+    note(folder / "booked", list(papers))
+
+
+@pytest.mark.parametrize("way", ["unread", "no result", "dropped", "a chain", "nested"])
+def test_a_child_outlives_its_ended_parents_machine(make_cluster, tmp_path, capfd, way):
+    @hopstep.remote(node="n1")
+    def accept():
+        if way == "a chain":
+            first = book_late.remote(tmp_path / "first", hopstep.put(["paper"]))
+            hopstep.remote(lambda _: note(tmp_path / "booked", [])).remote(first)
+            return until((tmp_path / "first/began").exists) and note(tmp_path / "began")
+        booking = book_late.options(num_returns=int(way != "no result")).remote(tmp_path)
+        return [booking] if way == "dropped" else None
+
+    (tmp_path / "first").mkdir()
     cluster = make_cluster(node="n0")
-    call = hopstep.remote(node=caller)(lambda: hopstep.get(order.remote(tmp_path)))
-    result(call.remote() if caller else order.remote(tmp_path))
-    assert until((tmp_path / "began").exists)
-    cluster.kill("n1")
-    await_report(cluster, capfd, tmp_path, "was lost with machine n1")
+    outer = hopstep.remote(node="n0")(lambda: result(accept.remote()))
+    result((outer if way == "nested" else accept).remote())
+    # The client lets go of a ref with its next message.
+    result(hopstep.remote(abs).remote(0))
+    lose(cluster, tmp_path, "n1")
+    assert_booked(cluster, capfd, tmp_path)
 
 
-def test_a_child_that_loses_a_ref_in_its_arguments(make_cluster, tmp_path, capfd):
+@pytest.mark.parametrize("raiser", ["the top-level task", "an attempt that is retried"])
+def test_a_saved_jobs_child_outlives_a_raisers_machine(make_cluster, tmp_path, capfd, raiser):
+    @hopstep.remote(node="n1", retry_exceptions=raiser != "the top-level task")
+    def refuse():
+        if hopstep.current().attempt == 1:
+            book_late.remote(tmp_path)
+            raise KeyError
+
+    cluster = make_cluster(node="n0")
+    if raiser == "the top-level task":
+        with pytest.raises(KeyError):
+            hopstep.submit(refuse).result(PATIENCE)
+    else:
+        hopstep.submit(hopstep.remote(node="n0")(lambda: result(refuse.remote()))).result(PATIENCE)
+    lose(cluster, tmp_path, "n1")
+    assert_booked(cluster, capfd, tmp_path)
+
+
+def test_a_child_outlives_the_owner_of_a_ref_in_its_arguments(make_cluster, tmp_path, capfd):
     @hopstep.remote(node="n1")
     def accept(papers):
         book.remote(tmp_path, papers)
@@ -58,11 +114,87 @@ def test_a_child_that_loses_a_ref_in_its_arguments(make_cluster, tmp_path, capfd
     result(
         hopstep.remote(node="n3")(lambda: result(accept.remote([hopstep.put("paper")]))).remote()
     )
-    assert until((tmp_path / "began").exists)
-    cluster.kill("n3")
-    cluster.wait_for_state("n3", "lost")
+    lose(cluster, tmp_path, "n3")
+    assert_booked(cluster, capfd, tmp_path, "['paper']")
+
+
+@pytest.mark.parametrize("caller", [None, "n1", "n3"])
+def test_a_child_with_no_retry_is_reported(make_cluster, tmp_path, capfd, caller):
+    """It is so even if the node that its parent answered is lost too."""
+    cluster = make_cluster(5 if caller == "n3" else 3, node="n0")
+    once = hopstep.remote(node="n1")(lambda: book.options(max_retries=0).remote(tmp_path) and None)
+    call = hopstep.remote(node=caller)(lambda: hopstep.get(once.remote()))
+    result(call.remote() if caller else once.remote())
+    lose(cluster, tmp_path, *{"n1", caller or "n1"})
+    await_report(cluster, capfd, tmp_path, "was lost with machine n1")
+
+
+def test_a_child_that_loses_an_unfinished_ref_is_reported(make_cluster, tmp_path, capfd):
+    @hopstep.remote(node="n3")
+    def prepare():
+        paper = hopstep.remote(max_retries=0)(until).remote((tmp_path / "never").exists)
+        result(hopstep.remote(node="n1")(lambda it: book.remote(tmp_path, it) and None).remote([paper]))
+
+    cluster = make_cluster(4, node="n0")
+    result(prepare.remote())
+    lose(cluster, tmp_path, "n3")
     note(tmp_path / "go")
-    await_report(cluster, capfd, tmp_path, "needs a ref that was lost")
+    (task,) = lines(tmp_path / "began")
+    eventually(lambda: ("book", task) in losses(cluster), PATIENCE, "the failure")
+
+
+def test_a_raisers_children_add_nothing_to_a_saved_result(make_cluster, tmp_path):
+    @hopstep.remote
+    def scan():
+        until((tmp_path / "raised").exists)
+        return os.urandom(30 << 20)
+
+    @hopstep.remote
+    def refuse():
+        scan.remote()
+        raise KeyError
+
+    def check():
+        hopstep.wait([ref := refuse.remote()])
+        note(tmp_path / "raised")
+        return [ref]
+
+    cluster = make_cluster(1, 2)
+    with pytest.raises(KeyError):
+        result(hopstep.submit(check).result(PATIENCE)[0])
+    stored = (cluster.data_dir("n0") / "control").rglob("*")
+    assert sum(file.stat().st_blocks * 512 for file in stored) < 30 << 20
+
+
+@pytest.mark.parametrize("returns", [0, 2])
+def test_a_saved_job_waits_for_a_raisers_grandchild(make_cluster, tmp_path, returns):
+    @hopstep.remote(node="n2", num_returns=returns)
+    def quote():
+        until((tmp_path / "caught").exists)
+        booking = book.remote(tmp_path)
+        if not returns:
+            raise KeyError
+        return 120, [booking]
+
+    @hopstep.remote(node="n1")
+    def leg():
+        quote.remote()
+        raise KeyError
+
+    @hopstep.remote(node="n0")
+    def confirm():
+        with pytest.raises(KeyError):
+            result(leg.remote())
+        note(tmp_path / "caught")
+
+    make_cluster(node="n0")
+    job = hopstep.submit(confirm)
+    assert until((tmp_path / "began").exists)
+    with pytest.raises(GetTimeoutError):
+        job.result(0.5)
+    note(tmp_path / "go")
+    job.result(PATIENCE)
+    assert lines(tmp_path / "booked")
 
 
 @pytest.mark.parametrize("child", ["has finished", "was returned"])

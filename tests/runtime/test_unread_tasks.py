@@ -6,7 +6,6 @@ import signal
 import pytest
 
 import hopstep
-from known_issues.open_bugs import expect, known
 from support import PATIENCE, eventually, run_hopstep
 from traces import lines, note, until
 
@@ -141,7 +140,6 @@ def test_a_cancel_reaches_a_task_whose_ref_was_handed_back(make_cluster, tmp_pat
     first_line(tmp_path / "cancelled")
 
 
-@known("a pending ref in the value of a child's own returned ref passes on, and is not only lent")
 def test_a_lost_node_spares_a_pending_ref_that_a_grandchild_handed_back(make_cluster, tmp_path):
     cluster = make_cluster(node="n2")
     assert hopstep.get(order.remote(tmp_path, "grandchild"), timeout=PATIENCE) == "accepted"
@@ -150,4 +148,4 @@ def test_a_lost_node_spares_a_pending_ref_that_a_grandchild_handed_back(make_clu
     cluster.kill("n0")
     cluster.wait_for_state("n0", "lost")
     note(tmp_path / "go")
-    expect(until((tmp_path / "booked").exists, 10), True)
+    assert first_line(tmp_path / "booked") == "120"

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::peer::{Loan, Transfer};
 use crate::usage::Spent;
 use crate::worker::{Ending, RequestId};
-use crate::{Blob, Call, JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket};
+use crate::{Blob, Call, JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket, WorkerId};
 
 /// Thousandths of each resource.
 pub type Resources = BTreeMap<String, u64>;
@@ -242,6 +242,14 @@ pub enum ActorMessage {
         gateway: PeerId,
     },
     Standby(StandbyMessage),
+    /// A detached actor's owner to its node: get the values of these refs, which its will now has.
+    Fetch(Vec<ObjectId>),
+    /// A node to the registrar: whether this process of a named actor is there.
+    Occupies {
+        name: Name,
+        worker: WorkerId,
+        is_on: bool,
+    },
 }
 
 /// About pending refs whose lines of owners are closed. Only their owner and its *standby* may run their calls.

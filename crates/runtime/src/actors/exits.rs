@@ -33,6 +33,7 @@ pub(super) fn tell_once_over(rt: &mut Runtime<impl Host>, owner: PeerId, actor: 
 }
 
 pub fn note_exited(rt: &mut Runtime<impl Host>, worker: WorkerId) {
+    super::names::vacate(rt, worker);
     if let Some((actor, owners)) = rt.actors.exits.remove(&worker) {
         owners.into_iter().for_each(|owner| tell_once_over(rt, owner, actor));
     }

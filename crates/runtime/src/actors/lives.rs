@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorMessage, Name, Place, Seeker};
 use hopstep_protocol::peer::{Abort, Loan, Provenance, Verdict};
-use hopstep_protocol::{Blob, Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Blob, Call, Failure, JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 
 use super::wills::{self, Then};
 use super::{heirs, names, routes, send};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, objects, owner};
+use crate::{Host, Runtime, blobs, executor, objects, owner};
 
 pub(super) const KILLED: &str = "it was killed by kill()";
 const HOLDERS_COME_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_FOR_VALUES: Duration = Duration::from_millis(100);
 const LOOK_FOR_LEASE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -30,14 +31,20 @@ pub(super) struct Life {
     maker: Option<Ticket>,
     /// The number of the latest change to its will, once it has one.
     will: Option<u64>,
-    /// Its will has the values of all its ref arguments.
-    is_will_whole: bool,
+    /// The refs that its arguments lead to, and that were pending when that was drawn up.
+    lacks: Vec<ObjectId>,
+    /// The plain job of the task that made it.
+    job: Option<JobId>,
 }
 
 pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, call: Call) {
     let (actor, maker) = (call.task, Some(by).filter(|by| *by != Ticket::CLIENT));
     rt.actors.made.extend(maker.map(|maker| (maker, actor)));
-    own(rt, call, Life { maker, ..Life::default() });
+    let spec = maker.and_then(|maker| rt.executor.get(&maker)).map(|attempt| &attempt.spec);
+    let job = spec.filter(|it| !it.is_for_saved_job() && !it.call.options.tenant.is_for_actor).map(|it| it.job);
+    // No trail leads to an actor, so the client's departure must be told to every node.
+    job.into_iter().for_each(|_| executor::note_broken(rt, by));
+    own(rt, call, Life { maker, job, ..Life::default() });
     objects::grant(rt, worker, actor.result(0));
 }
 
@@ -64,6 +71,12 @@ pub(super) fn end_made_by(rt: &mut Runtime<impl Host>, maker: Ticket, why: &str)
     let made = rt.actors.made.range((maker, TaskId { origin: 0, serial: 0 })..);
     let made = Vec::from_iter(made.take_while(|(its, _)| *its == maker).map(|(_, actor)| *actor));
     made.into_iter().for_each(|actor| end(rt, actor, why));
+}
+
+/// Actors that hold each other's handles would otherwise last as long as their node.
+pub fn end_actors_of<H: Host>(rt: &mut Runtime<H>, has_departed: impl Fn(&Runtime<H>, JobId) -> bool) {
+    let its = rt.actors.lives.iter().filter(|(_, life)| life.job.is_some_and(|job| has_departed(rt, job)));
+    Vec::from_iter(its.map(|(actor, _)| *actor)).into_iter().for_each(|it| end(rt, it, "its client has ended"));
 }
 
 pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {
@@ -190,17 +203,33 @@ pub(super) fn take_name(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId
     deposit_will(rt, actor);
 }
 
-/// A detached actor gets one as soon as it has its name, and another if its ref arguments are ready only later.
+/// A detached actor gets one as soon as it has its name, and another as the values of its arguments' refs come.
 pub(super) fn deposit_will(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let has_name = |life: &&Life| life.name.is_none() || life.is_registered;
     let Some(life) = rt.actors.lives.get(&actor).filter(|it| has_name(it) && is_detached(rt, actor)) else {
         return;
     };
-    let is_whole = !rt.owner[&actor].spec.call.deps.iter().any(|id| rt.objects.is_pending(*id));
-    if life.will.is_none() || is_whole && !life.is_will_whole {
+    if life.will.is_none() || life.lacks.iter().any(|id| !rt.objects.is_pending(*id)) {
+        let (call, mut values) = (rt.owner[&actor].spec.call.clone(), Vec::new());
+        let mut lacks = wills::add_values(rt, &call, &mut values);
+        lacks.retain(|id| rt.objects.is_pending(*id) && !super::is_handle(rt, *id));
+        lacks.iter().for_each(|id| objects::fetch(rt, *id, None));
+        // Its node borrows them from this one, which may now leave.
+        if let Some(node) = rt.owner[&actor].peer() {
+            send(rt, node, ActorMessage::Fetch(values.iter().map(|(id, _)| *id).collect()));
+        }
+        objects::load_stored(rt, values);
         let number = wills::deposit(rt, actor);
-        rt.actors.lives.entry(actor).and_modify(|it| (it.will, it.is_will_whole) = (Some(number), is_whole));
+        rt.actors.lives.entry(actor).and_modify(|it| (it.will, it.lacks) = (Some(number), lacks));
     }
+    if !rt.actors.lives[&actor].lacks.is_empty() {
+        rt.timers.set(Alarm::Actors, rt.now + LOOK_FOR_VALUES);
+    }
+}
+
+pub(super) fn complete_wills(rt: &mut Runtime<impl Host>) {
+    let lacking = rt.actors.lives.iter().filter(|(_, life)| !life.lacks.is_empty());
+    Vec::from_iter(lacking.map(|(actor, _)| *actor)).into_iter().for_each(|actor| deposit_will(rt, actor));
 }
 
 pub(super) fn with_wills(rt: &Runtime<impl Host>) -> Vec<TaskId> {

@@ -95,6 +95,7 @@ pub(super) fn ask_for_mail(
         // This wait never ends, so the instance holds no slot.
         executor::begin_wait(rt, by);
         send(rt, owner, ActorMessage::Started { actor, epoch, concurrency });
+        names::occupy(rt, worker, by);
     }
     let mailbox = rt.actors.mailboxes.entry(actor).or_insert_with(|| {
         let (callers, waiting, delivered, withdrawn, request, answers) = Default::default();
@@ -270,6 +271,7 @@ pub fn look_again(rt: &mut Runtime<impl Host>) {
     rt.actors.changed.extend(rt.actors.mailboxes.keys());
     names::serve_deferred(rt);
     kills::repeat(rt);
+    lives::complete_wills(rt);
     bequests::drop_old_answers(rt);
     resources::pass_on_waiting(rt);
 }

@@ -25,7 +25,7 @@ pub use self::bequests::{keeper_of, note_borrower, note_caller_finished};
 pub use self::exits::note_exited;
 pub use self::lenders::{ask_whose, note_read_by_instance, tell_whose};
 pub use self::listing::list;
-pub use self::lives::{claims_again, is_heritable, loans_in_wills, note_given_up, note_sent};
+pub use self::lives::{claims_again, end_actors_of, is_heritable, loans_in_wills, note_given_up, note_sent};
 pub use self::mailboxes::{
     accept_call, calls_in_mailbox, instance_of, is_answering, look_again, send_held_answers,
 };
@@ -195,6 +195,8 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         ActorMessage::Bequeath { call, keeps_answer } => bequests::take(rt, from, call, keeps_answer),
         ActorMessage::Keeper(object, node) => crate::objects::name_other_owner(rt, object, from, node),
         ActorMessage::Standby(message) => crate::objects::on_standby_message(rt, from, message),
+        ActorMessage::Fetch(_) if from.is_guest() => {}
+        ActorMessage::Fetch(refs) => refs.into_iter().for_each(|id| crate::objects::fetch(rt, id, None)),
         ActorMessage::Shut(actor) => routes::note_shut(rt, from, actor),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
@@ -219,6 +221,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         | ActorMessage::Find(..)
         | ActorMessage::Seek(..)
         | ActorMessage::Vouch { .. }
+        | ActorMessage::Occupies { .. }
         | ActorMessage::Restore(..) => names::serve(rt, from, message),
         ActorMessage::Lend(actor, seeker) => {
             lives::once_will_is_noted(rt, actor, Then::Lend(from, actor, seeker))

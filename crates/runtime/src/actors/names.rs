@@ -27,8 +27,12 @@ pub(super) struct Names {
     searches: BTreeMap<u64, Search>,
     /// The handles that seek a new lender, and who was asked.
     seeks: BTreeMap<u64, (TaskId, PeerId)>,
+    /// The processes here of named actors, until each has exited.
+    processes: BTreeMap<WorkerId, Name>,
 
     table: BTreeMap<Name, (PeerId, TaskId)>,
+    /// Every node's `processes`. A name is not given again while one's exit handlers may be saving its state.
+    occupied: BTreeSet<(Name, PeerId, WorkerId)>,
     /// The searches that wait for an owner's answer.
     relayed: BTreeMap<Seeker, (PeerId, TaskId, ActorMessage)>,
     /// The names of a lost owner, until it or an heir has had time to restore them.
@@ -93,6 +97,9 @@ pub fn choose_registrar(rt: &mut Runtime<impl Host>, member: &Member) {
 fn restore_names(rt: &mut Runtime<impl Host>) {
     lives::register_all(rt);
     let Some(registrar) = rt.actors.names.registrar else { return };
+    for (worker, name) in rt.actors.names.processes.clone() {
+        tell(rt, registrar, ActorMessage::Occupies { name, worker, is_on: true });
+    }
     let instances = rt.executor.values().filter(|it| it.owner.is_guest() && !it.given_up);
     let named = instances.filter_map(|it| {
         let (call, client) = (&it.spec.call, it.owner);
@@ -103,6 +110,22 @@ fn restore_names(rt: &mut Runtime<impl Host>) {
         ))
     });
     BTreeMap::from_iter(named).into_values().for_each(|vouch| tell(rt, registrar, vouch));
+}
+
+pub(super) fn occupy(rt: &mut Runtime<impl Host>, worker: WorkerId, instance: Ticket) {
+    let options = &rt.executor[&instance].spec.call.options;
+    let Some(name) = options.life().and_then(|life| life.name.clone()) else { return };
+    let name = Name { user: options.tenant.user.to_string(), ..name };
+    rt.actors.names.processes.insert(worker, name.clone());
+    if let Some(registrar) = rt.actors.names.registrar {
+        tell(rt, registrar, ActorMessage::Occupies { name, worker, is_on: true });
+    }
+}
+
+pub(super) fn vacate(rt: &mut Runtime<impl Host>, worker: WorkerId) {
+    if let Some((name, registrar)) = rt.actors.names.processes.remove(&worker).zip(rt.actors.names.registrar) {
+        tell(rt, registrar, ActorMessage::Occupies { name, worker, is_on: false });
+    }
 }
 
 /// The registrar's own news skips its inbox, or a client's `Find` could pass the `Keep` that it follows.
@@ -135,6 +158,14 @@ pub(super) fn serve(rt: &mut Runtime<impl Host>, from: PeerId, mut message: Acto
                 rt.host.route_hint(client, gateway);
             }
         }
+        ActorMessage::Occupies { name, worker, is_on: true } if !from.is_guest() => {
+            names.occupied.insert((name, from, worker));
+        }
+        ActorMessage::Occupies { name, worker, .. } => {
+            if names.occupied.remove(&(name, from, worker)) && !names.deferred.is_empty() {
+                rt.timers.set(Alarm::Actors, rt.now);
+            }
+        }
         ActorMessage::Find(ref name, search) => {
             let found = names.table.get(name).copied();
             relay(rt, (from, search), found, message)
@@ -151,9 +182,13 @@ fn must_wait(rt: &Runtime<impl Host>, message: &ActorMessage) -> bool {
     let names = &rt.actors.names;
     // With no lease it may have been replaced, and not know of a name.
     let knows_all = || names.clock >= names.decides_from && rt.host.has_lease();
+    let is_occupied = |name: &Name| {
+        names.occupied.range((name.clone(), PeerId(0), WorkerId(0))..).next().is_some_and(|(its, ..)| its == name)
+    };
     match message {
-        ActorMessage::Restore(..) | ActorMessage::Vouch { .. } => false,
+        ActorMessage::Restore(..) | ActorMessage::Vouch { .. } | ActorMessage::Occupies { .. } => false,
         _ if names.registrar != Some(rt.me) => true,
+        ActorMessage::Register(name, _) if !names.table.contains_key(name) && is_occupied(name) => true,
         ActorMessage::Register(name, _) | ActorMessage::Find(name, _) => {
             names.deferred_names.contains(name)
                 || !names.table.contains_key(name) && (names.kept.contains_key(name) || !knows_all())
@@ -276,6 +311,7 @@ pub(super) fn lose_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     names.kept.extend(dropped.map(|(name, (_, actor))| (name, (actor, names.clock + TAKE_OVER))));
     // It asks again. A guest's user is known only with its channel, so its old questions would find no name.
     names.deferred.retain(|(from, _)| *from != peer);
+    names.occupied.retain(|(_, node, _)| *node != peer);
     names.relayed.retain(|(asker, _), _| *asker != peer);
     let unanswered = Vec::from_iter(names.relayed.extract_if(.., |_, (owner, ..)| *owner == peer));
     let searches = Vec::from_iter(names.searches.extract_if(.., |_, search| search.asked == peer));

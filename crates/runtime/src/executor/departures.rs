@@ -117,6 +117,7 @@ pub fn end_departed_work(rt: &mut Runtime<impl Host>) {
     });
     let parentless: BTreeSet<_> = parentless.map(|(task, _)| *task).collect();
     parentless.into_iter().for_each(|task| owner::abort_task(rt, task, Abort::Abandoned));
+    crate::actors::end_actors_of(rt, |rt, job| rt.executor.departures.is_due(job, rt.now));
     let Departures { jobs, last_jobs, .. } = &mut rt.executor.departures;
     jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
     last_jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);

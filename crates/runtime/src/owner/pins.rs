@@ -47,6 +47,11 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, name: &s
         Some(Choice::Later)
     } else if !node.keeps_pinned_tasks() && !is_hard {
         None
+    } else if node.is_draining && options.life().is_some() && owned.attempt > 1 {
+        // The drain would end it again. It may have the node's next life, unless that drain waits for its owner.
+        let why = format!("node {name} is draining, and soft=False allows no other");
+        let is_owned_there = peer == rt.me && options.life().is_some_and(|life| !life.is_detached);
+        Some(if is_owned_there { Choice::Impossible(why) } else { Choice::Later })
     } else if !node.has(&options.process().resources) {
         Some(Choice::Impossible(format!("node {name} does not have {}", in_words(options))))
     } else if u64::from(node.slots) * 1000 >= options.milli_cpus.into() {

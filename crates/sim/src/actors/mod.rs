@@ -482,6 +482,8 @@ impl World {
         self.check_calls(true);
         if self.rules.things.are_rich {
             self.check_values();
+            let saved = self.rules.things.check_unread(|task| self.rules.covered.contains(&task));
+            (0..saved).for_each(|_| self.rules.count("tasks that outlived their owner"));
         }
         let nodes = NODES.iter().map(|node| &self.peers[node]).filter(|node| node.host.has_lease);
         self.rules.check_detached(&Vec::from_iter(nodes));
@@ -515,7 +517,7 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send, tried: &[&str]) {
 }
 
 const TRIED: [&str; 6] = ["answers", "restarts", "evictions", "held calls", "releases", "detached survivors"];
-const TRIED_IF_RICH: [&str; 4] = ["refs with values", "refs with errors", "evictions", "killed clients"];
+const TRIED_IF_RICH: [&str; 5] = ["tasks that outlived their owner", "refs with values", "refs with errors", "evictions", "killed clients"];
 
 #[test]
 fn actors_keep_their_promises() {

@@ -211,6 +211,7 @@ impl Process {
             }
             Line::Return => {
                 let ending = Ending::Returned([run.result(attempt)].into_iter().collect());
+                rules.things.note_end(task);
                 self.offer = None;
                 self.output.push(FromWorker::Finished { ticket: by, ending, spent });
                 return self.release_all();

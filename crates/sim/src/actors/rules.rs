@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::actors::ActorMessage;
-use hopstep_protocol::peer::{Message, Verdict};
+use hopstep_protocol::actors::{ActorMessage, StandbyMessage};
+use hopstep_protocol::peer::{Message, ReturnedRefState, Verdict};
 use hopstep_protocol::{Call, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
@@ -30,6 +30,8 @@ pub struct Rules {
     pub killed: BTreeSet<TaskId>,
     pub calls: BTreeMap<TaskId, Made>,
     pub things: Things,
+    /// The tasks that a standby has been given.
+    pub covered: BTreeSet<TaskId>,
     pub counts: Counts,
     /// Each actor's latest instance to have begun.
     epochs: BTreeMap<TaskId, u32>,
@@ -98,10 +100,18 @@ impl Rules {
 
     pub fn note_received(&mut self, receiver: &Runtime<SimHost>, from: PeerId, message: &Message) {
         if let Message::Actors(message) = message
-            && let ActorMessage::IsClients { object, .. } = **message
             && !receiver.peers.is_gone(from)
         {
-            self.things.note_need(object, from, false);
+            match &**message {
+                ActorMessage::IsClients { object, .. } => self.things.note_need(*object, from, false),
+                ActorMessage::Standby(StandbyMessage::Appoint(_, transfer)) => {
+                    self.covered.extend(transfer.returned_refs.iter().filter_map(|it| match &it.state {
+                        ReturnedRefState::Pending { spec, .. } => Some(spec.call.task),
+                        ReturnedRefState::Ready(_) => None,
+                    }))
+                }
+                _ => {}
+            }
         }
     }
 

@@ -32,12 +32,13 @@ pub struct Thing {
     needs: Vec<PeerId>,
     /// The node of each run.
     runs: Vec<PeerId>,
+    has_ended: bool,
     value: Option<Payload>,
 }
 
 impl Thing {
     pub fn new(kind: Kind, owner: PeerId, rank: usize, depth_left: u32) -> Self {
-        let (parent, has_retries, inputs, is_lent, needs, runs, value) = Default::default();
+        let (parent, has_retries, inputs, is_lent, needs, runs, has_ended, value) = Default::default();
         Self {
             kind,
             rank,
@@ -50,6 +51,7 @@ impl Thing {
             is_lent,
             needs,
             runs,
+            has_ended,
             value,
         }
     }
@@ -147,6 +149,20 @@ impl Things {
         let runs = &mut self.get_mut(task).runs;
         assert!(runs.is_empty() || may_repeat, "nothing runs twice with no fault, but {task} does");
         runs.push(node);
+    }
+
+    pub fn note_end(&mut self, task: TaskId) {
+        self.get_mut(task).has_ended = true;
+    }
+
+    /// At rest. Gives how many of them have outlived their owner.
+    pub fn check_unread(&self, is_safe: impl Fn(TaskId) -> bool) -> usize {
+        let left = self.all.iter().filter(|(id, it)| it.kind == Kind::Task && it.has_retries && is_safe(**id));
+        let left = Vec::from_iter(left.filter(|(_, it)| it.inputs.is_empty() && self.faults.len() <= 1));
+        for (id, thing) in &left {
+            assert!(thing.has_ended, "a task that has a standby runs to its end, unlike {id}: {thing:?}");
+        }
+        left.iter().filter(|(_, it)| self.is_struck(it.owner)).count()
     }
 
     pub fn note_read(&mut self, id: ObjectId, value: &Payload) {

@@ -139,3 +139,19 @@ fn so_does_one_that_has_passed_its_ref_on_the_way() {
     scene.lose_maker(true);
     assert_eq!(scene.runs(), [Some(PAUSED.ticket)]);
 }
+
+/// Else the last owner would count the attempts afresh, if the two before it were lost together.
+#[test]
+fn a_retry_waits_until_the_whole_line_has_heard_of_it() {
+    let mut scene = Scene::new();
+    scene.inherit(None);
+    let (task, last) = (scene.leaf, PAUSED.peer);
+    let mut answers = |from, message| {
+        scene.client.on_message(from, message);
+        scene.client.settle();
+        scene.client.host.sent.iter().any(|it| matches!(it, (NODE, Message::HeardOfRetry(..))))
+    };
+    answers(last, Message::Inherit(task.result(0)));
+    assert!(!answers(NODE, Message::Retry { task, attempt: 2, retries_used: 0 }));
+    assert!(answers(last, Message::HeardOfRetry(task, 2)));
+}
