@@ -133,7 +133,9 @@ def test_a_child_that_loses_an_unfinished_ref_is_reported(make_cluster, tmp_path
     @hopstep.remote(node="n3")
     def prepare():
         paper = hopstep.remote(max_retries=0)(until).remote((tmp_path / "never").exists)
-        result(hopstep.remote(node="n1")(lambda it: book.remote(tmp_path, it) and None).remote([paper]))
+        result(
+            hopstep.remote(node="n1")(lambda it: book.remote(tmp_path, it) and None).remote([paper])
+        )
 
     cluster = make_cluster(4, node="n0")
     result(prepare.remote())

@@ -260,8 +260,12 @@ pub enum StandbyMessage {
     StandsBy(Vec<ObjectId>),
     Dismiss(ObjectId),
     Resigns(ObjectId),
+    /// From any later owner: it will never run the call, which may then need a standby.
+    Dropped(ObjectId),
     /// To a peer that has been promised the value: these can send it too.
     Sources(ObjectId, Vec<PeerId>),
+    /// To a peer that has been told of this attempt's unread children: they all have this standby.
+    Covers(Ticket, PeerId),
 }
 
 impl ActorMessage {

@@ -287,6 +287,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),
             Alarm::NoRoom(object) => objects::ask_again_for_value(self, object),
             Alarm::Echo(gathering) => saved::send_echo(self, gathering),
+            Alarm::Cover => executor::cover_some(self),
             Alarm::Standbys => objects::look_at_standbys(self),
             Alarm::Titles => objects::ask_again_for_titles(self),
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),

@@ -54,6 +54,8 @@ pub enum Alarm<A> {
     NoRoom(ObjectId),
     Titles,
     Standbys,
+    /// More unread children may be given a standby.
+    Cover,
     Echo(u64),
     Unplaceable(TaskId),
     Executors,

@@ -2,7 +2,7 @@
 //!
 //! That node tells the actor's, which then runs the call even after the owner's eviction. If the ref was returned, it
 //! also keeps the answer, and the reader has a second loan that names it. Only an eviction lets it give that answer
-//! out, as a live owner may give the ref another outcome.
+//! out, as a live owner may give the ref another outcome. If the two nodes are one, a standby takes the keeper's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 
 use super::{routes, send};
-use crate::agent::DebugAttempt;
+use crate::agent::{DebugAttempt, DebugTask};
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, objects};
@@ -68,7 +68,16 @@ pub fn keeper_of(rt: &mut Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
     let actor = owned.spec.call.options.callee()?;
     let node = owned.peer().or_else(|| routes::node_of(rt, actor));
     bequeath(rt, call, true);
-    node.filter(|node| *node != rt.me)
+    keeper(rt, call, node?)
+}
+
+/// A call with no retries would fail with this node anyway.
+fn keeper(rt: &mut Runtime<impl Host>, call: TaskId, actors_node: PeerId) -> Option<PeerId> {
+    match rt.owner.get(&call)? {
+        _ if actors_node != rt.me => Some(actors_node),
+        owned if owned.spec.call.options.max_retries == 0 || owned.debug.is_marked() => None,
+        _ => objects::cover_call(rt, call),
+    }
 }
 
 fn bequeath(rt: &mut Runtime<impl Host>, call: TaskId, keeps_answer: bool) {
@@ -82,9 +91,9 @@ fn bequeath(rt: &mut Runtime<impl Host>, call: TaskId, keeps_answer: bool) {
 /// Its ref may have been returned before the actor's node was known.
 pub(super) fn note_sent(rt: &mut Runtime<impl Host>, call: TaskId, node: PeerId) {
     tell_keeper(rt, call);
-    let owned =
-        rt.owner.get(&call).filter(|_| rt.actors.bequests.left.get(&call) == Some(&true) && node != rt.me);
-    for id in Vec::from_iter(owned.into_iter().flat_map(|it| it.spec.call.results())) {
+    let is_returned = rt.actors.bequests.left.get(&call) == Some(&true);
+    let Some(node) = is_returned.then(|| keeper(rt, call, node)).flatten() else { return };
+    for id in rt.owner[&call].spec.call.results() {
         let readers = rt.objects.loans().iter().filter(|(_, loans)| loans.contains_key(&id));
         for reader in BTreeSet::from_iter(readers.map(|(reader, _)| *reader)) {
             send(rt, reader, ActorMessage::Keeper(id, node));
@@ -145,7 +154,8 @@ pub fn note_borrower(rt: &mut Runtime<impl Host>, reader: PeerId, id: ObjectId) 
     if !rt.actors.bequests.left.is_empty()
         && let Some(call) = rt.objects.get(&id).and_then(|it| it.task)
         && rt.actors.bequests.left.get(&call) == Some(&true)
-        && let Some(node) = rt.owner.get(&call).and_then(|owned| owned.peer()).filter(|node| *node != rt.me)
+        && let Some(node) = rt.owner.get(&call).and_then(|owned| owned.peer())
+        && let Some(node) = keeper(rt, call, node)
     {
         send(rt, reader, ActorMessage::Keeper(id, node));
     }

@@ -41,7 +41,8 @@ pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, 
     let (actor, maker) = (call.task, Some(by).filter(|by| *by != Ticket::CLIENT));
     rt.actors.made.extend(maker.map(|maker| (maker, actor)));
     let spec = maker.and_then(|maker| rt.executor.get(&maker)).map(|attempt| &attempt.spec);
-    let job = spec.filter(|it| !it.is_for_saved_job() && !it.call.options.tenant.is_for_actor).map(|it| it.job);
+    let job =
+        spec.filter(|it| !it.is_for_saved_job() && !it.call.options.tenant.is_for_actor).map(|it| it.job);
     // No trail leads to an actor, so the client's departure must be told to every node.
     job.into_iter().for_each(|_| executor::note_broken(rt, by));
     own(rt, call, Life { maker, job, ..Life::default() });
@@ -76,7 +77,9 @@ pub(super) fn end_made_by(rt: &mut Runtime<impl Host>, maker: Ticket, why: &str)
 /// Actors that hold each other's handles would otherwise last as long as their node.
 pub fn end_actors_of<H: Host>(rt: &mut Runtime<H>, has_departed: impl Fn(&Runtime<H>, JobId) -> bool) {
     let its = rt.actors.lives.iter().filter(|(_, life)| life.job.is_some_and(|job| has_departed(rt, job)));
-    Vec::from_iter(its.map(|(actor, _)| *actor)).into_iter().for_each(|it| end(rt, it, "its client has ended"));
+    Vec::from_iter(its.map(|(actor, _)| *actor))
+        .into_iter()
+        .for_each(|it| end(rt, it, "its client has ended"));
 }
 
 pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {

@@ -123,7 +123,8 @@ pub(super) fn occupy(rt: &mut Runtime<impl Host>, worker: WorkerId, instance: Ti
 }
 
 pub(super) fn vacate(rt: &mut Runtime<impl Host>, worker: WorkerId) {
-    if let Some((name, registrar)) = rt.actors.names.processes.remove(&worker).zip(rt.actors.names.registrar) {
+    if let Some((name, registrar)) = rt.actors.names.processes.remove(&worker).zip(rt.actors.names.registrar)
+    {
         tell(rt, registrar, ActorMessage::Occupies { name, worker, is_on: false });
     }
 }
@@ -183,7 +184,11 @@ fn must_wait(rt: &Runtime<impl Host>, message: &ActorMessage) -> bool {
     // With no lease it may have been replaced, and not know of a name.
     let knows_all = || names.clock >= names.decides_from && rt.host.has_lease();
     let is_occupied = |name: &Name| {
-        names.occupied.range((name.clone(), PeerId(0), WorkerId(0))..).next().is_some_and(|(its, ..)| its == name)
+        names
+            .occupied
+            .range((name.clone(), PeerId(0), WorkerId(0))..)
+            .next()
+            .is_some_and(|(its, ..)| its == name)
     };
     match message {
         ActorMessage::Restore(..) | ActorMessage::Vouch { .. } | ActorMessage::Occupies { .. } => false,

@@ -113,6 +113,12 @@ pub(super) fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
 
 /// A call that was sent before takes its old turn.
 pub(super) fn note_ready(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskId) {
+    // A standby has taken it over.
+    if route(rt, actor).is_none_or(|route| !route.calls.contains_key(&task)) {
+        let (turn, bytes) = ((Ticket::NONE, rt.next_serial()), rt.owner[&task].spec.call.args.bytes.len());
+        objects::retain(rt, actor.result(0));
+        rt.actors.routes.entry(actor).or_default().calls.insert(task, (turn, bytes, None));
+    }
     if let Some(route) = change(rt, actor)
         && let Some(&(turn, bytes, _)) = route.calls.get(&task)
         && route.unsent.insert(turn, task).is_none()

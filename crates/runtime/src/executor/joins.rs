@@ -21,9 +21,10 @@ use crate::{Host, Runtime, objects, owner, requests, resources};
 /// A timeout that stands still with less than this left is not looked at more often.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
-/// An attempt has this once it or a descendant joins, or it has lost a child.
+/// An attempt has this once it asks to join or a descendant joins, or it has lost a child.
 #[derive(Default)]
 pub(super) struct Joins {
+    has_asked: bool,
     has_returned: bool,
     /// It holds this ref.
     awaited: Option<ObjectId>,
@@ -62,6 +63,7 @@ pub fn is_childless(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
 
 pub fn join(rt: &mut Runtime<impl Host>, worker: WorkerId, mut waiting: Waiting) {
     let by = waiting.by;
+    joins_of(rt, by).into_iter().for_each(|joins| joins.has_asked = true);
     let Some(awaited) = next_to_await(rt, by, std::mem::take(&mut waiting.objects)) else {
         return requests::answer(rt, worker, waiting.request, Reply::Ready(Vec::new()));
     };
@@ -94,19 +96,25 @@ fn next_to_await(rt: &mut Runtime<impl Host>, by: Ticket, returned: Vec<ObjectId
     owner::end_of_last(rt, &unread)
 }
 
-/// They go as refs in the error, which its pickle does not name. A retry would launch them again, and may adopt them.
+/// They go as refs in the outcome, which its pickle does not name. A retry would launch them again, and may adopt them.
+///
+/// A value has some if it led to them through the arguments of a task that has ended since the join.
 #[cold]
-pub(super) fn pass_children_up(rt: &Runtime<impl Host>, ticket: Ticket, verdict: &mut Verdict) {
-    let (Verdict::Raised { error, retry }, Attempt { spec, number, .. }) = (verdict, &*rt.executor[&ticket])
-    else {
-        return;
+pub(super) fn pass_children_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: &mut Verdict) {
+    let Attempt { spec, number, joins, .. } = &*rt.executor[&ticket];
+    let outcomes = match verdict {
+        Verdict::Raised { retry: true, .. } if *number <= spec.call.options.max_retries => return,
+        Verdict::Raised { error, .. } if spec.depth > 0 => std::slice::from_mut(error),
+        Verdict::Returned(values) if !values.is_empty() && joins.as_ref().is_some_and(|it| it.has_asked) => {
+            values
+        }
+        _ => return,
     };
-    if !spec.joins() || spec.depth == 0 || *retry && *number <= spec.call.options.max_retries {
-        return;
-    }
-    let ends = owner::ends_of(rt, &trails::unread_children(rt, ticket, error.refs().to_vec()));
-    if objects::fit_in_transfer(rt, error, &ends)
-        && let Outcome::Raised(payload) = error
+    let refs = outcomes.iter().flat_map(Outcome::refs).copied().collect();
+    let ends = owner::ends_of(rt, trails::unread_children(rt, ticket, refs));
+    if !ends.is_empty()
+        && objects::fit_in_transfer(rt, &outcomes[0], &ends)
+        && let Outcome::Raised(payload) | Outcome::Value(payload) = &mut outcomes[0]
     {
         payload.refs.extend(ends);
     }

@@ -3,13 +3,14 @@
 //! Until then a later owner may run the call again. So each earlier owner withholds the value from all but its later owners, and
 //! waits for their receipts. A value that is lost on its way has then been read by nobody.
 
-use hopstep_protocol::peer::{Message, TitleMessage};
+use hopstep_protocol::actors::{ActorMessage, StandbyMessage};
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 use smallvec::SmallVec;
 
 use super::{Object, Waiter, is_lost, loans, lost, standbys, values};
 use crate::agent::Records;
-use crate::{Host, Runtime, owner};
+use crate::{Host, Runtime, executor, owner};
 
 #[derive(Default)]
 pub struct Receipts {
@@ -74,12 +75,12 @@ fn is_held_for(rt: &Runtime<impl Host>, id: ObjectId, later_owner: PeerId) -> bo
 pub(super) fn give_up_if_last(rt: &mut Runtime<impl Host>, task: TaskId, lender: PeerId) {
     let results = rt.owner.get(&task).map(|owned| owned.spec.call.results());
     owner::prune_inherited(rt, Some(task));
-    if rt.me.is_guest() || rt.owner.contains_key(&task) {
+    if rt.owner.contains_key(&task) {
         return;
     }
     for id in results.into_iter().flatten() {
         if !rt.objects.overruled.get(&lender).is_some_and(|refs| refs.contains(&id)) {
-            rt.send(lender, Message::Title(id, TitleMessage::GiveUp));
+            crate::actors::send(rt, lender, ActorMessage::Standby(StandbyMessage::Dropped(id)));
         }
     }
 }
@@ -89,6 +90,8 @@ pub(super) fn take_give_up(rt: &mut Runtime<impl Host>, node: PeerId, id: Object
     let receipts = rt.objects.table.get(&id).and_then(|object| object.receipts.as_ref());
     if receipts.is_some_and(|it| it.awaited[..] == [node]) && !is_held_for(rt, id, node) {
         forget_later_owner(rt, node, id);
+        // Nobody is going to read it now.
+        rt.objects.table[&id].task.into_iter().for_each(|task| executor::cover_soon(rt, task));
     }
 }
 
@@ -98,11 +101,6 @@ pub(super) fn has_other_line(rt: &Runtime<impl Host>, id: ObjectId, next: PeerId
     let mut later_owners = object.receipts.iter().flat_map(|it| &it.awaited);
     // A client passes no ref on.
     later_owners.any(|owner| !(*owner == next && next.is_guest() || has_let_go(rt, id, *owner)))
-}
-
-/// Whether any other peer could run the call again.
-pub(super) fn has_line(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
-    rt.objects.table.contains_key(&id) && has_other_line(rt, id, rt.me)
 }
 
 /// The node that would run the call again if this one were lost.

@@ -70,7 +70,6 @@ pub fn on_title_message(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId,
             answer(rt, from, id).into_iter().for_each(|answer| rt.send(from, Message::Title(id, answer)))
         }
         TitleMessage::GiveUp if from.is_guest() => receipts::forget_later_owner(rt, from, id),
-        TitleMessage::GiveUp => receipts::take_give_up(rt, from, id),
         TitleMessage::Grant { transfer, .. } if !is_awaited => {
             transfer::decline_transfer(rt, from, *transfer)
         }

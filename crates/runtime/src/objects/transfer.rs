@@ -38,8 +38,9 @@ pub(super) fn transfer_to_standby(
     rt: &mut Runtime<impl Host>,
     standby: PeerId,
     refs: &[ObjectId],
+    handles: Vec<ObjectId>,
 ) -> Result<Transfer, String> {
-    let all = Outcome::Value(Payload { bytes: Default::default(), refs: refs.to_vec() });
+    let all = Outcome::Value(Payload { bytes: Default::default(), refs: [refs, &handles].concat() });
     transfer_with(rt, standby, Some(Ticket::NONE), None, &[all], &refs.iter().copied().collect())
 }
 
@@ -112,7 +113,9 @@ fn transfer_with(
     for id in foreign {
         let loan = loans::lend(rt, later_owner, id);
         transfer.loans.push(loan);
-        let keeper = maker.and_then(|_| crate::actors::keeper_of(rt, id)).filter(|it| *it != later_owner);
+        let is_returned = maker.is_some() && appointed.is_empty();
+        let keeper = is_returned.then(|| crate::actors::keeper_of(rt, id)).flatten();
+        let keeper = keeper.filter(|it| *it != later_owner);
         if let Some(owner) = keeper.or_else(|| heir_to_name(rt, later_owner, maker, id)) {
             loans::lend(rt, later_owner, id);
             transfer.loans.push(Loan { owner, ..loan });
@@ -432,7 +435,7 @@ fn fill_returned_ref(
             #[cfg(feature = "debugger")]
             debug,
         } => {
-            let task = spec.call.task;
+            let (task, is_end) = (spec.call.task, !spec.call.results().any(|result| result == id));
             values::object_or_new(rt, id, rt.me).task = Some(task);
             let is_promise = attempt == standbys::NO_ATTEMPT;
             if is_promise {
@@ -443,7 +446,11 @@ fn fill_returned_ref(
             let _is_new = owner::inherit_task(rt, from, launcher, spec, (attempt, retries_used), left, line);
             #[cfg(feature = "debugger")]
             agent::took_pending_ref(rt, from, id, _is_new, debug);
-            owner::hold_end(rt, task, id);
+            if launcher == maker {
+                owner::hold_end(rt, task, id);
+            } else if is_end && !is_promise {
+                owner::adopt_end(rt, task, id);
+            }
             owner::take_joining(rt, from, task, is_joining);
             owner::prune_inherited(rt, Some(task));
         }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
+use hopstep_protocol::{ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
 
 use super::{Owned, backups, deadlines, retries};
 use crate::agent::{DebugTask, Records};
@@ -58,12 +58,52 @@ pub fn end_of_last(rt: &mut Runtime<impl Host>, tasks: &[TaskId]) -> Option<Obje
         return Some(end);
     }
     // The job's deadline has failed its results, and it runs on.
+    Some(replace_end(rt, task, None))
+}
+
+fn replace_end(rt: &mut Runtime<impl Host>, task: TaskId, maker: Option<Ticket>) -> ObjectId {
     let fresh = ObjectId(TaskId { origin: rt.me.0, serial: u64::MAX - rt.next_serial() });
-    objects::add_result(rt, fresh, task, None);
-    objects::retain(rt, fresh);
-    objects::release(rt, end);
-    rt.owner.tasks.entry(task).and_modify(|owned| owned.end = Some(fresh));
-    Some(fresh)
+    objects::add_result(rt, fresh, task, maker);
+    adopt_end(rt, task, fresh);
+    fresh
+}
+
+/// An end that is none of its results, so that no value goes with it. An inherited task keeps the one that it has.
+pub fn private_end(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<ObjectId> {
+    let owned = rt.owner.tasks.get(&task)?;
+    match owned.end {
+        end if owned.is_inherited() => end,
+        Some(end) if !owned.spec.call.results().any(|id| id == end) => Some(end),
+        _ => Some(replace_end(rt, task, owned.launcher)),
+    }
+}
+
+/// Just before a task's results get these refs. A private end leads to the unfinished tasks that they do.
+#[inline]
+pub(super) fn pass_on_returned(rt: &mut Runtime<impl Host>, task: TaskId, refs: &[ObjectId]) {
+    let owned = rt.owner.tasks.get(&task).filter(|it| it.spec.joins() && !it.is_inherited());
+    if let Some(end) = owned.and_then(|it| it.end.filter(|end| !it.spec.call.results().any(|id| id == *end)))
+    {
+        let mut tasks = Vec::from_iter(objects::tasks_behind(rt, refs.to_vec()));
+        tasks.retain(|other| {
+            rt.owner.tasks.get(other).map(|it| it.launcher) == Some(rt.owner[&task].launcher)
+        });
+        tasks.sort_unstable();
+        let value = Payload { bytes: Default::default(), refs: ends_of(rt, tasks) };
+        objects::resolve_result(rt, end, task, Outcome::Value(value));
+    }
+}
+
+pub fn adopt_end(rt: &mut Runtime<impl Host>, task: TaskId, end: ObjectId) {
+    if let Some(old) = rt.owner.tasks.get_mut(&task).map(|owned| owned.end.replace(end)) {
+        objects::retain(rt, end);
+        objects::release_all(rt, old);
+    }
+}
+
+pub fn drop_end(rt: &mut Runtime<impl Host>, task: TaskId, end: ObjectId) {
+    let dropped = rt.owner.tasks.get_mut(&task).and_then(|owned| owned.end.take_if(|its| *its == end));
+    objects::release_all(rt, dropped);
 }
 
 /// For a task that has just missed its deadline, and runs on.
@@ -85,9 +125,10 @@ pub(super) fn give_up_on_late(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 /// The ends of those tasks that a join would wait for, and that can pass to another owner.
-pub fn ends_of(rt: &Runtime<impl Host>, tasks: &[TaskId]) -> Vec<ObjectId> {
-    let wanted = tasks.iter().filter_map(|task| rt.owner.tasks.get(task)).filter(|owned| !owned.cancelled);
-    wanted.filter_map(|owned| owned.end).filter(|end| rt.objects.is_pending(*end)).collect()
+pub fn ends_of(rt: &mut Runtime<impl Host>, mut tasks: Vec<TaskId>) -> Vec<ObjectId> {
+    let is_open = |it: &Owned<_>| !it.cancelled && it.end.is_some_and(|end| rt.objects.is_pending(end));
+    tasks.retain(|task| rt.owner.tasks.get(task).is_some_and(|owned| is_open(owned)));
+    tasks.into_iter().filter_map(|task| private_end(rt, task)).collect()
 }
 
 /// For a task that is no longer owned. Its end lasts the turn.
@@ -107,11 +148,15 @@ pub(super) fn note_disowned<H: Host>(rt: &mut Runtime<H>, owned: &Owned<H::Agent
 #[cold]
 pub(super) fn note_lost(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| !owned.cancelled) else { return };
-    if owned.unread_by.is_some() {
+    let end =
+        owned.end.filter(|end| !owned.spec.call.results().any(|id| id == *end) && !owned.is_inherited());
+    if owned.unread_by.is_some() || end.is_some() && !owned.spec.joins() {
         executor::report_lost_input(rt, &owned.spec.clone());
     } else if let Some(parent) = owned.launcher.filter(|_| owned.end.is_some()) {
         executor::note_lost_child(rt, parent, task);
     }
+    // A later owner may yet run it.
+    end.into_iter().for_each(|end| objects::resolve_result(rt, end, task, objects::lost_input(task)));
 }
 
 pub fn take_joining(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, is_joining: bool) {

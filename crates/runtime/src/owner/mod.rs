@@ -38,7 +38,9 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
-pub use self::joins::{end_of_last, ends_of, hold_end, set_joining, take_joining};
+pub use self::joins::{
+    adopt_end, drop_end, end_of_last, ends_of, hold_end, private_end, set_joining, take_joining,
+};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::pins::note_return_of;

@@ -22,8 +22,12 @@ pub(super) type Unheard = BTreeMap<TaskId, (u32, BTreeSet<PeerId>)>;
 
 pub(super) fn later_owners(rt: &Runtime<impl Host>, task: TaskId) -> BTreeSet<PeerId> {
     let results = rt.owner.tasks.get(&task).into_iter().flat_map(|owned| owned.results_and_end());
-    let waiters = results.filter_map(|id| rt.objects.get(&id)).flat_map(|object| &object.waiters);
-    waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer()).collect()
+    let owners_of = |id| {
+        let waiters = rt.objects.get(&id).into_iter().flat_map(|object| &object.waiters);
+        let peers = waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer());
+        peers.filter(move |peer| !crate::objects::is_only_promised_to(rt, id, *peer))
+    };
+    results.flat_map(owners_of).collect()
 }
 
 pub fn tell_later_owners(rt: &mut Runtime<impl Host>, task: TaskId) -> BTreeSet<PeerId> {
@@ -78,7 +82,12 @@ pub fn take_retry(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, attem
     {
         owned.attempt = owned.attempt.max(attempt);
         owned.retries_used = owned.retries_used.max(retries_used).min(owned.spec.call.options.max_retries);
-        tell_later_owners(rt, task);
+        let (is_marked, owners) = (owned.debug.is_marked(), tell_later_owners(rt, task));
+        // This peer may be lost together with that one.
+        if !owners.is_empty() && !is_marked {
+            rt.owner.unheard.insert(task, (attempt, owners));
+            return;
+        }
     }
     rt.send(from, Message::HeardOfRetry(task, attempt));
 }
@@ -90,7 +99,10 @@ pub fn take_heard_of_retry(rt: &mut Runtime<impl Host>, from: PeerId, task: Task
     owners.remove(&from);
     if owners.is_empty() {
         rt.owner.unheard.remove(&task);
-        rt.owner.unblock(task);
+        match rt.owner.tasks.get(&task).filter(|owned| owned.is_inherited()).and_then(|owned| owned.peer()) {
+            Some(earlier) => rt.send(earlier, Message::HeardOfRetry(task, attempt)),
+            None => rt.owner.unblock(task),
+        }
     }
 }
 

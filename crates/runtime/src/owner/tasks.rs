@@ -78,7 +78,7 @@ pub struct Owned<A: Records> {
     /// It, or a task below it, has returned and waits for its children.
     pub is_joining: bool,
     /// The parent that has ended without waiting for it or returning its ref.
-    pub(super) unread_by: Option<Ticket>,
+    pub unread_by: Option<Ticket>,
     pub debug: A::Task,
 }
 
@@ -371,6 +371,9 @@ pub fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Opti
     }
     executor::add_child(rt, launcher, task);
     joins::note_if_parentless(rt, task);
+    if launcher.is_some_and(|it| !rt.executor.is_working(it)) {
+        executor::cover_soon(rt, task);
+    }
     agent::launcher_changed(rt, task, old);
 }
 
@@ -462,7 +465,16 @@ pub fn take_verdict(
 fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdict: Verdict) {
     let failed = |failure, why: &str| Outcome::Failed(failure, why.into());
     match verdict {
-        Verdict::Returned(outcomes) => complete(rt, task, outcomes),
+        Verdict::Returned(outcomes) => {
+            if outcomes.iter().any(|it| !it.refs().is_empty()) {
+                joins::pass_on_returned(
+                    rt,
+                    task,
+                    &Vec::from_iter(outcomes.iter().flat_map(Outcome::refs).copied()),
+                );
+            }
+            complete(rt, task, outcomes)
+        }
         Verdict::Raised { error, retry: false } => fail(rt, task, error),
         Verdict::Raised { error, retry: true } => retry_or_fail(rt, task, AttemptEnd::Raised, error),
         Verdict::Failed(Failure::TimedOut, why) => {
@@ -591,6 +603,8 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     }
     if objects::is_lost(&error) {
         joins::note_lost(rt, task);
+    } else if !error.refs().is_empty() {
+        joins::pass_on_returned(rt, task, error.refs());
     }
     complete(rt, task, std::iter::repeat(error));
 }

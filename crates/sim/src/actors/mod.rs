@@ -517,7 +517,13 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send, tried: &[&str]) {
 }
 
 const TRIED: [&str; 6] = ["answers", "restarts", "evictions", "held calls", "releases", "detached survivors"];
-const TRIED_IF_RICH: [&str; 5] = ["tasks that outlived their owner", "refs with values", "refs with errors", "evictions", "killed clients"];
+const TRIED_IF_RICH: [&str; 5] = [
+    "tasks that outlived their owner",
+    "refs with values",
+    "refs with errors",
+    "evictions",
+    "killed clients",
+];
 
 #[test]
 fn actors_keep_their_promises() {

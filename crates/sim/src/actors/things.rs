@@ -157,7 +157,8 @@ impl Things {
 
     /// At rest. Gives how many of them have outlived their owner.
     pub fn check_unread(&self, is_safe: impl Fn(TaskId) -> bool) -> usize {
-        let left = self.all.iter().filter(|(id, it)| it.kind == Kind::Task && it.has_retries && is_safe(**id));
+        let left =
+            self.all.iter().filter(|(id, it)| it.kind == Kind::Task && it.has_retries && is_safe(**id));
         let left = Vec::from_iter(left.filter(|(_, it)| it.inputs.is_empty() && self.faults.len() <= 1));
         for (id, thing) in &left {
             assert!(thing.has_ended, "a task that has a standby runs to its end, unlike {id}: {thing:?}");

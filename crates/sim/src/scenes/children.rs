@@ -758,3 +758,27 @@ fn a_raising_tasks_children_are_passed_up_however_large() {
     assert_eq!(passed_up(1), 10);
     assert_eq!(passed_up(1 << 30), 10, "open bug: some stay behind");
 }
+
+/// The join has left it out, as the result then led to it.
+#[test]
+fn a_child_goes_up_with_a_value_that_led_to_it_through_a_task_that_has_just_ended() {
+    let mut scene = Scene::new();
+    let mut parent = call(TaskId { origin: 1 << 62 | 7, serial: 1 });
+    parent.options.tenant.joins = true;
+    scene.send_call(parent, Vec::new(), None);
+    let parent = scene.start();
+    let (booking, confirmation) = (scene.launch(parent, Vec::new()), scene.mint.task(1));
+    let mut call = call(confirmation);
+    (call.args.refs, call.options.node) = (vec![booking.result(0)], Some("other".into()));
+    scene.node.on_worker(parent.0, FromWorker::Launch(Launch { by: parent.1, call, debug: None }));
+    let objects = vec![confirmation.result(0)];
+    let waiting = Waiting { by: parent.1, request: 1, objects, timeout: None, aside: false, marking: false };
+    scene.node.on_worker(parent.0, FromWorker::Join(waiting));
+    scene.node.settle();
+    scene.child_ends(confirmation);
+    scene.returns(parent, vec![confirmation.result(0)]);
+    let mut passed = scene.last_transfer().returned_refs.iter().map(|it| &it.state);
+    assert!(
+        passed.any(|it| matches!(it, ReturnedRefState::Pending { spec, .. } if spec.call.task == booking))
+    );
+}
