@@ -163,7 +163,8 @@ pub(super) fn serve(rt: &mut Runtime<impl Host>, from: PeerId, mut message: Acto
             names.occupied.insert((name, from, worker));
         }
         ActorMessage::Occupies { name, worker, .. } => {
-            if names.occupied.remove(&(name, from, worker)) && !names.deferred.is_empty() {
+            names.occupied.remove(&(name, from, worker));
+            if !names.deferred.is_empty() {
                 rt.timers.set(Alarm::Actors, rt.now);
             }
         }
