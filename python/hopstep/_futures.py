@@ -11,6 +11,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Coroutine
+from contextvars import Context
 from typing import Any, TypeVar
 
 from hopstep import _core
@@ -31,23 +32,23 @@ _PATIENCE_SECONDS = 3
 _ENDS = DeadlineExceededError, ObjectLostError, TaskCancelledError
 
 
-def run(coroutine: Coroutine[Any, Any, T]) -> T:
+def run(coroutine: Coroutine[Any, Any, T], context: Context) -> T:
     """Runs an `async def` task. `asyncio.run` would unset the loop that an import has made."""
     global _loop
     if _loop is None or _loop.is_closed():
         _loop = asyncio.new_event_loop()
         _sleep_on_ring(_loop)
     try:
-        return _loop.run_until_complete(_loop.create_task(coroutine))
+        return _loop.run_until_complete(_loop.create_task(coroutine, context=context))
     finally:
         # Timers stay, as a module's cache or limiter may need them.
         asyncio.runners._cancel_all_tasks(_loop)  # type: ignore[attr-defined]
 
 
-def run_in_thread(coroutine: Coroutine[Any, Any, T]) -> T:
+def run_in_thread(coroutine: Coroutine[Any, Any, T], context: Context) -> T:
     """The threads of a shared worker come and go."""
     with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
-        return runner.run(coroutine)
+        return runner.run(coroutine, context=context)
 
 
 def _sleep_on_ring(loop: Any) -> None:

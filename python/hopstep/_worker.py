@@ -1,7 +1,6 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
 import contextlib
-import contextvars  # noqa: F401
 import faulthandler
 import gc
 import os
@@ -13,7 +12,14 @@ from hopstep._files import handlers
 from hopstep._files import worker as _files
 from hopstep._modules import _counters  # noqa: F401
 from hopstep._pickles import _classes, _errors  # noqa: F401
-from hopstep._workers import _cores, _exit, _importer, _output, _pools, _preload, _threads  # noqa: F401
+from hopstep._workers import (
+    _cores,
+    _importer,
+    _output,
+    _pools,
+    _preload,
+    _threads,
+)
 
 __getattr__ = _classes.of_script
 
@@ -35,6 +41,7 @@ def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> 
     _importer.set_variables(env)
     if is_shared:
         _cores.install()
+    _core.watch_contexts()
     _preload.prepare_worker()
 
 

@@ -59,6 +59,109 @@ PROGRAMS = {
     """,
         "1 2 3",
     ),
+    "an assigned global, a filled dict and a cache": (
+        """
+    import functools
+    count, stock = 0, {"seats": 9}
+
+    @functools.cache
+    def load():
+        stock["seats"] -= 1
+
+    def book():
+        global count
+        load()
+        count += 1
+        stock["seats"] -= 1
+        return f"{count}/{stock['seats']}"
+
+    print(run(book), run(book), run(lambda: count))
+    count = 10
+    print(run(lambda: count))
+    """,
+        "1/7 2/6 2 10",
+    ),
+    "a kept object reads what the actor assigns": (
+        """
+    RATE = 1
+
+    class Order:
+        def price(self):
+            return 10 * RATE
+
+    @hopstep.remote
+    class Book:
+        def add(self, order):
+            self.order = order
+
+        def price(self, rate):
+            global RATE
+            RATE = rate
+            return self.order.price()
+
+    book = Book.remote()
+    book.add.remote(Order())
+    print(*hopstep.get([book.price.remote(it) for it in (2, 3)]))
+    """,
+        "20 30",
+    ),
+    "a renewed class adds to the actor's total": (
+        """
+    FEE, TOTAL = 1, 0
+
+    class Order:
+        def charge(self):
+            global TOTAL
+            TOTAL += FEE
+
+    @hopstep.remote
+    class Till:
+        def sell(self, order):
+            Order().charge()
+            return TOTAL
+
+    till = Till.remote()
+    FEE = 5
+    by_task = hopstep.remote(lambda: hopstep.get(till.sell.remote(Order())))
+    print(hopstep.get(till.sell.remote(Order())), hopstep.get(by_task.remote()))
+    """,
+        "5 10",
+    ),
+    "calls that overlap": (
+        """
+    import asyncio
+
+    @hopstep.remote
+    class Together:
+        def __init__(self):
+            self.barrier = asyncio.Barrier(3)
+
+        async def run(self, function):
+            await self.barrier.wait()
+            return function()
+
+    def price():
+        return 10 * rate
+
+    together, refs = Together.remote(), []
+    for rate in 1, 2, 3:
+        refs.append(together.run.remote(lambda: price()))
+    print(*hopstep.get(refs))
+    """,
+        "10 20 30",
+    ),
+    "data that looks alike": (
+        """
+    import numpy
+    for table in numpy.zeros((2, 3)), numpy.zeros((3, 2)):
+        print(run(lambda: len(table)))
+    for rules in [lambda: "a"], [lambda: "b"]:
+        print(run(lambda: rules[0]()))
+    for rule in [lambda it=it: it for it in "cd"]:
+        print(run(lambda: rule()))
+    """,
+        "2 3 a b c d",
+    ),
 }
 
 

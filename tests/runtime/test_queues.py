@@ -154,3 +154,45 @@ def test_shutdown_waits_for_a_consumer_whose_item_has_come(cluster):
 
     queue = Queue()
     assert asyncio.run(story()) == "last"
+
+
+async def cancel_once_sent(call):
+    task = asyncio.create_task(call)
+    await asyncio.sleep(0)
+    task.cancel()
+    await asyncio.wait([task])
+    return task
+
+
+def test_a_cancelled_get_ends_only_once_its_item_is_back(cluster):
+    """Its client may exit next, and that ends any call which it has not waited for."""
+
+    def slow_down(items):
+        async def put_back(parcels, plain=items.put_back):
+            await asyncio.sleep(0.2)
+            plain(parcels)
+
+        items.put_back = put_back
+
+    queue = Queue()
+    queue.put("parcel")
+    get(queue.actor.__ray_call__.remote(slow_down))
+    assert asyncio.run(cancel_once_sent(queue.get_async())).cancelled()
+    assert queue.qsize() == 1
+
+
+def test_a_put_that_a_cancel_is_too_late_for_says_that_it_is_done(cluster):
+    async def produce():
+        await queue.put_async("second")
+        done.append("second")
+        await asyncio.Event().wait()
+
+    async def story():
+        async with asyncio.timeout(0):
+            await queue.put_async("first")
+        await asyncio.sleep(0.01)
+        return (await cancel_once_sent(produce())).cancelled()
+
+    queue, done = Queue(), []
+    assert asyncio.run(story())
+    assert (queue.get_nowait_batch(queue.qsize()), done) == (["first", "second"], ["second"])

@@ -122,3 +122,174 @@ def test_a_module_that_is_loaded_otherwise_acts_as_in_a_script(write_script, loa
         print(*(hopstep.get(precision.remote()) for _ in range(2)))
     """)
     assert run_script(script).stdout == right + "\n"
+
+
+SET_UPS = {
+    "a flag": """
+        ready = False
+        def set_up():
+            global ready
+            if not ready:
+                ready = True
+                configure()
+    """,
+    "a caller's test": """
+        ready = None
+        def load():
+            global ready
+            ready = configure() or True
+        def set_up():
+            if ready is None:
+                load()
+    """,
+    "a cache": """
+        @functools.cache
+        def set_up():
+            configure()
+    """,
+    "an object": """
+        class App:
+            ready = False
+            def set_up(self):
+                if self.ready:
+                    return
+                configure()
+                self.ready = True
+        app = App()
+        set_up = app.set_up
+    """,
+}
+CONFIGURE = """
+        import contextvars, decimal, functools
+        TENANT, CUSTOMER, INNER = (contextvars.ContextVar(it, default="none") for it in "tci")
+        def configure():
+            TENANT.set("acme")
+            INNER.reset(INNER.set("undone"))
+            decimal.getcontext().prec = 7
+        def look():
+            context = decimal.getcontext()
+            return TENANT.get(), CUSTOMER.get(), INNER.get(), context.prec, context.rounding
+"""
+QUOTE = """
+        import decimal, hopstep, m
+        {define} quote(customer):
+            m.set_up()
+            if customer:
+                m.CUSTOMER.set(customer)
+                decimal.getcontext().rounding = decimal.ROUND_UP
+            return m.look()
+        hopstep.init(num_cpus=1)
+"""
+QUOTES = "acme ann none 7 ROUND_UP\nacme none none 7 ROUND_HALF_EVEN\n"
+
+
+@pytest.mark.parametrize(
+    ("set_up", "define"), [*((it, "def") for it in SET_UPS), ("a flag", "async def")]
+)
+def test_later_tasks_get_what_a_set_up_set_and_nothing_of_its_tasks(write_script, set_up, define):
+    write_script(CONFIGURE + SET_UPS[set_up], "m.py")
+    script = write_script(f"""{QUOTE.format(define=define)}
+        for customer in "ann", None:
+            print(*hopstep.get(hopstep.remote(quote).remote(customer)))
+    """)
+    assert run_script(script).stdout == QUOTES
+
+
+@pytest.mark.parametrize("once", [SET_UPS["a flag"], "\n        def set_up(): import settings"])
+def test_an_async_actors_calls_get_what_an_import_or_a_set_up_set(write_script, once):
+    write_script(CONFIGURE + once, "m.py")
+    write_script("import m\nm.configure()", "settings.py")
+    script = write_script(f"""{QUOTE.format(define="def")}
+        @hopstep.remote
+        class Desk:
+            async def quote(self, customer):
+                return quote(customer)
+        desk = Desk.remote()
+        for customer in "ann", None:
+            print(*hopstep.get(desk.quote.remote(customer)))
+    """)
+    assert run_script(script).stdout == QUOTES
+
+
+def test_an_import_keeps_nothing_of_a_tasks_in_a_variable_that_both_set(write_script):
+    """A dict that is copied for each change, as in asgiref and werkzeug."""
+    write_script("import m\nm.put(currency='EUR')", "money.py")
+    write_script("import m\nold = m.LOCAL.get()\nm.put(language='en')\nm.put(**old)", "labels.py")
+    module = """
+        import contextvars
+        LOCAL = contextvars.ContextVar("local", default={})
+        def put(**items):
+            LOCAL.set(LOCAL.get() | items)
+    """
+    write_script(module, "m.py")
+    script = write_script("""
+        import hopstep, m
+        @hopstep.remote
+        def greet(language):
+            if language:
+                m.put(language=language)
+            import labels, money
+            return m.LOCAL.get()
+        hopstep.init(num_cpus=1)
+        print(*(hopstep.get(greet.remote(it)) for it in ("fr", None)))
+    """)
+    right = "{'language': 'fr', 'currency': 'EUR'} {'currency': 'EUR'}\n"
+    assert run_script(script).stdout == right
+
+
+def test_a_memo_a_count_and_a_tasks_own_object_are_no_set_ups(write_script):
+    module = """
+        import contextvars, functools
+        VARIABLES = MEMO, TABLE, COUNT, OWN = [contextvars.ContextVar(it) for it in "mtco"]
+        table, calls = {}, 0
+        @functools.cache
+        def memo(customer):
+            MEMO.set(customer)
+        class Request:
+            user = None
+            def bind(self, customer):
+                if self.user is None:
+                    self.user = customer
+                    OWN.set(customer)
+        def serve(customer):
+            global calls
+            found = [it.get(None) for it in VARIABLES]
+            memo(customer), Request().bind(customer)
+            if customer not in table:
+                table[customer] = TABLE.set(customer)
+            if calls < 9:
+                calls += 1
+                COUNT.set(customer)
+            return calls, *found
+    """
+    write_script(module, "m.py")
+    script = write_script("""
+        import hopstep, m
+        hopstep.init(num_cpus=1)
+        print(*[hopstep.get(hopstep.remote(m.serve).remote(it)) for it in "ab"][1])
+    """)
+    assert run_script(script).stdout == "2 None None None None\n"
+
+
+def test_an_actors_threads_get_the_constructors_settings_but_not_its_connection(write_script):
+    module = """
+        import contextvars, sqlite3
+        LOCAL = contextvars.ContextVar("local", default={})
+        def db():
+            if "db" not in LOCAL.get():
+                LOCAL.set(LOCAL.get() | {"db": sqlite3.connect(":memory:")})
+            return LOCAL.get()["db"]
+        class Orders:
+            def __init__(self):
+                LOCAL.set({"rate": 3})
+                db()
+            def rate(self):
+                return db().execute("select ?", [LOCAL.get()["rate"]]).fetchone()
+    """
+    write_script(module, "m.py")
+    script = write_script("""
+        import hopstep, m
+        hopstep.init(num_cpus=1)
+        print(*hopstep.get(hopstep.remote(max_concurrency=2)(m.Orders).remote().rate.remote()))
+    """)
+    assert run_script(script).stdout == "3\n"

@@ -35,6 +35,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(mailbox::end_constructor, module),
         wrap_pyfunction!(mailbox::is_between_calls, module),
         wrap_pyfunction!(mailbox::next_mail, module),
+        wrap_pyfunction!(mailbox::set_globals, module),
     ];
     functions.into_iter().try_for_each(|function| module.add_function(function?))
 }

@@ -1,48 +1,47 @@
-//! In a worker: what imports have set in context variables. A module runs once, in one task's context, and all later
-//! tasks need its settings. See journal/3500-an-import-kept-a-tasks-context.md.
+//! In a worker: sees what imports and set-ups do to context variables. `hopstep._workers._contexts` says what of that
+//! is kept. See journal/3900-one-rule-for-context-variables.md.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::ffi::{CStr, c_int};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::{self, ThreadId};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use parking_lot::Mutex;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
 
 use crate::imported;
+use crate::state::is_in_set_up;
+use crate::worker::attempts::is_side_thread;
 
-const DECIMAL_FIELDS: [&str; 6] = ["prec", "rounding", "Emin", "Emax", "capitals", "clamp"];
+type Object = *mut ffi::PyObject;
 
-enum Change {
-    Variable(Py<PyAny>, Py<PyAny>),
-    /// `decimal` changes its variable's value in place, so that holds the task's settings too.
-    Decimal(&'static str, Py<PyAny>),
-    Trap(Py<PyAny>, Py<PyAny>),
-    Undone,
-}
-
-/// Each with the thread whose own context has it already.
-static CHANGES: Mutex<Vec<(Arc<Change>, Option<ThreadId>)>> = Mutex::new(Vec::new());
-static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// It moves on whenever a thread's own context may lack something.
+static EDITION: AtomicUsize = AtomicUsize::new(0);
+/// A task that has run an import or a set-up has yet to end.
+static IS_PENDING: AtomicBool = AtomicBool::new(false);
+static ORIGINALS: [OnceLock<ffi::PyCFunction>; 4] = [const { OnceLock::new() }; 4];
+const OF_VARIABLE: [(&CStr, c_int, ffi::PyCFunction); 2] =
+    [(c"set", ffi::METH_O, noting::<0>), (c"reset", ffi::METH_O, noting::<1>)];
+const OF_DECIMAL: [(&CStr, c_int, ffi::PyCFunction); 2] =
+    [(c"getcontext", ffi::METH_NOARGS, noting::<2>), (c"setcontext", ffi::METH_O, noting::<3>)];
 
 thread_local! {
-    /// This thread is in a task's copy of its context.
-    pub static IS_IN_COPY: Cell<bool> = const { Cell::new(false) };
-    static TAKEN: Cell<usize> = const { Cell::new(0) };
+    /// The context that this thread's task began with, and the one that it runs in.
+    static TASK: Cell<Option<(Object, Object)>> = const { Cell::new(None) };
+    static SEEN: Cell<usize> = const { Cell::new(0) };
+    /// How many imports and notes are under way. They need no note of a call within them.
     static DEPTH: Cell<usize> = const { Cell::new(0) };
-    /// `decimal`'s contexts that this task's imports have ended in, with the places of their changes.
-    static IN_DECIMALS: RefCell<Vec<(Py<PyAny>, Range<usize>)>> = const { RefCell::new(Vec::new()) };
     /// The variables as the outermost import began.
-    static BEFORE: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
+    static BEFORE: RefCell<Option<Py<PyAny>>> = const { RefCell::new(None) };
+    /// A set-up has been given `decimal`'s context, and may be changing it in place.
+    static HAS_DECIMAL: Cell<bool> = const { Cell::new(false) };
 }
 
 // Every CPython exports it, though it is outside the stable ABI.
 unsafe extern "C" {
-    fn PyContext_CopyCurrent() -> *mut ffi::PyObject;
+    fn PyContext_CopyCurrent() -> Object;
 }
 
 /// Of the current context.
@@ -51,23 +50,49 @@ pub fn copy(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
     unsafe { Bound::from_owned_ptr_or_err(py, PyContext_CopyCurrent()) }
 }
 
-fn is_decimals(value: &Bound<'_, PyAny>) -> bool {
-    let module = hopstep_discreet::loaded(value.py(), "_decimal");
-    module.and_then(|it| it.getattr("Context").ok()).is_some_and(|it| value.get_type().is(it))
+pub fn in_task<T>(first: &Bound<'_, PyAny>, own: &Bound<'_, PyAny>, work: impl FnOnce() -> T) -> T {
+    let (outer, outcome) = (TASK.replace(Some((first.as_ptr(), own.as_ptr()))), work());
+    TASK.set(outer);
+    outcome
 }
 
-fn variables(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
-    let found = PyDict::new(py);
-    for item in copy(py)?.call_method0("items")?.try_iter()? {
-        let (variable, value): (Bound<PyAny>, Bound<PyAny>) = item?.extract()?;
-        found.set_item(variable, if is_decimals(&value) { value.call_method0("copy")? } else { value })?;
+pub fn unnoted<T>(work: impl FnOnce() -> T) -> T {
+    let (outer, outcome) = (DEPTH.replace(DEPTH.get() + 1), work());
+    DEPTH.set(outer);
+    outcome
+}
+
+fn unseen<T>(work: impl FnOnce() -> T) -> T {
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    unnoted(work)
+}
+
+/// `None` if there are none.
+fn variables(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
+    let read = || imported!(py, "hopstep._workers._contexts", "variables")?.call0();
+    (copy(py)?.len()? > 0).then(|| unseen(read)).transpose()
+}
+
+fn note(py: Python<'_>, before: Option<Bound<'_, PyAny>>, lends_decimal: bool) -> PyResult<()> {
+    if copy(py)?.len()? == 0 {
+        return Ok(());
     }
-    Ok(found)
+    // SAFETY: `in_task` borrows both while they are named there.
+    let task = TASK.get().map(|it| [it.0, it.1].map(|it| unsafe { Bound::from_borrowed_ptr(py, it) }));
+    let note = imported!(py, "hopstep._workers._contexts", "note")?;
+    advance(unseen(|| note.call1((before, task, is_side_thread(), lends_decimal)))?)
+}
+
+fn advance(is_pending: Bound<'_, PyAny>) -> PyResult<()> {
+    IS_PENDING.store(is_pending.is_truthy()?, Relaxed);
+    EDITION.fetch_add(1, Relaxed);
+    Ok(())
 }
 
 pub fn note_import_began(py: Python<'_>) {
     if DEPTH.replace(DEPTH.get() + 1) == 0 {
-        let before = variables(py).ok().map(Bound::unbind);
+        let before = variables(py).ok().flatten().map(Bound::unbind);
         drop(BEFORE.try_with(|it| it.replace(before)));
     }
 }
@@ -75,83 +100,104 @@ pub fn note_import_began(py: Python<'_>) {
 pub fn note_import_ended(py: Python<'_>) {
     // The import that made this process a worker began unseen.
     if DEPTH.replace(DEPTH.get().saturating_sub(1)) == 1
-        && let Ok(Some(before)) = BEFORE.try_with(RefCell::take)
-        // As in a script, what a helper's thread sets is its own.
-        && !crate::worker::attempts::is_side_thread()
-        && let Ok(changes) = changes_since(before.bind(py))
+        && let Ok(before) = BEFORE.try_with(RefCell::take)
     {
-        let holder = (!IS_IN_COPY.get()).then(|| thread::current().id());
-        let decimal = copy(py).ok().filter(|_| holder.is_none()).and_then(|it| decimal_in(&it));
-        let mut all = CHANGES.lock();
-        let places = all.len()..all.len() + changes.len();
-        IN_DECIMALS.with_borrow_mut(|it| it.extend(decimal.map(|it| (it.unbind(), places))));
-        all.extend(changes.into_iter().map(|it| (Arc::new(it), holder)));
-        COUNT.store(all.len(), Relaxed);
+        watch_decimal(py);
+        drop(note(py, before.map(|it| it.into_bound(py)), false));
     }
 }
 
-fn decimal_in<'py>(context: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
-    context.call_method0("values").ok()?.try_iter().ok()?.flatten().find(is_decimals)
+unsafe extern "C" fn noting<const AT: usize>(holder: Object, argument: Object) -> Object {
+    // SAFETY: Python calls a method with its lock held.
+    let py = unsafe { Python::assume_attached() };
+    let original = ORIGINALS[AT].get().expect("it is kept before it is replaced");
+    // SAFETY: it has the same flags.
+    let call = || unsafe { original(holder, argument) };
+    let is_decimals = AT >= OF_VARIABLE.len();
+    if DEPTH.get() > 0 {
+        return call();
+    }
+    // A guess that fails must not raise in the program.
+    if !unseen(|| is_in_set_up(py).unwrap_or(false)) {
+        if is_decimals && HAS_DECIMAL.take() {
+            drop(variables(py).and_then(|before| note(py, before, false)));
+        }
+        return call();
+    }
+    let (before, result) = (variables(py), call());
+    if !result.is_null() {
+        HAS_DECIMAL.set(HAS_DECIMAL.get() || is_decimals);
+        drop(before.and_then(|before| note(py, before, is_decimals || HAS_DECIMAL.get())));
+    }
+    result
 }
 
-/// As a task ends with this context. What an import set within `decimal.localcontext()` has ended with that.
-#[inline]
-pub fn end_task(context: &Bound<'_, PyAny>) -> PyResult<()> {
-    if TAKEN.get() != COUNT.load(Relaxed) {
-        let (imports, last) = (IN_DECIMALS.take(), decimal_in(context));
-        let left = imports.iter().filter(|(decimal, _)| last.as_ref().is_some_and(|it| !it.is(decimal)));
-        let mut all = CHANGES.lock();
-        for place in left.flat_map(|(_, places)| places.clone()) {
-            if !matches!(*all[place].0, Change::Variable(..)) {
-                all[place].0 = Arc::new(Change::Undone);
+/// In their definitions, so that it holds for a method which is bound already.
+unsafe fn replace(
+    mut method: *mut ffi::PyMethodDef,
+    first: usize,
+    ours: [(&CStr, c_int, ffi::PyCFunction); 2],
+) {
+    // SAFETY: the caller gives a static table, which ends with a null name. The flags are checked.
+    unsafe {
+        while !method.is_null() && !(*method).ml_name.is_null() {
+            for ((name, flags, function), original) in ours.into_iter().zip(&ORIGINALS[first..]) {
+                if (CStr::from_ptr((*method).ml_name), (*method).ml_flags) == (name, flags)
+                    && original.set((*method).ml_meth.PyCFunction).is_ok()
+                {
+                    (*method).ml_meth.PyCFunction = function;
+                }
             }
+            method = method.add(1);
         }
     }
-    catch_up(context.py())
 }
 
-fn changes_since(before: &Bound<'_, PyDict>) -> PyResult<Vec<Change>> {
-    let mut changes = Vec::new();
-    for (variable, value) in variables(before.py())? {
-        let old = before.get_item(&variable)?;
-        if !is_decimals(&value) {
-            changes.extend(
-                old.is_none_or(|it| !it.is(&value)).then(|| Change::Variable(variable.into(), value.into())),
-            );
-            continue;
-        }
-        let old = old.map_or_else(|| value.get_type().call0(), Ok)?;
-        for field in DECIMAL_FIELDS {
-            let new = value.getattr(field)?;
-            changes.extend(new.ne(old.getattr(field)?)?.then(|| Change::Decimal(field, new.into())));
-        }
-        let (traps, old) = (value.getattr("traps")?, old.getattr("traps")?);
-        for signal in traps.try_iter()? {
-            let (new, signal) = signal.and_then(|it| Ok((traps.get_item(&it)?, it)))?;
-            changes.extend(new.ne(old.get_item(&signal)?)?.then(|| Change::Trap(signal.into(), new.into())));
+fn watch_decimal(py: Python<'_>) {
+    if ORIGINALS[OF_VARIABLE.len()].get().is_none()
+        && let Some(module) = hopstep_discreet::loaded(py, "_decimal")
+        && module.is_instance_of::<PyModule>()
+    {
+        // SAFETY: it is a module, and one with a definition has a static table.
+        unsafe {
+            let methods =
+                ffi::PyModule_GetDef(module.as_ptr()).as_ref().map_or(null_mut(), |it| it.m_methods);
+            replace(methods, OF_VARIABLE.len(), OF_DECIMAL);
         }
     }
-    Ok(changes)
 }
 
-/// Outside a task's copy: gives this thread's own context those that it lacks.
+/// As a worker begins.
+#[pyfunction]
+pub fn watch_contexts(py: Python<'_>) -> PyResult<()> {
+    let class = imported!(py, "_contextvars", "ContextVar")?;
+    // SAFETY: it is a static type.
+    unsafe { replace(ffi::PyType_GetSlot(class.as_ptr().cast(), ffi::Py_tp_methods).cast(), 0, OF_VARIABLE) };
+    watch_decimal(py);
+    Ok(())
+}
+
+/// Whether a task that begins must be lent what a neighbour's set-ups have set.
+#[inline]
+pub fn is_pending() -> bool {
+    IS_PENDING.load(Relaxed)
+}
+
+#[inline]
+pub fn end_task(first: &Bound<'_, PyAny>) -> PyResult<()> {
+    if is_pending() {
+        HAS_DECIMAL.set(false);
+        advance(unseen(|| imported!(first.py(), "hopstep._workers._contexts", "end")?.call1((first,)))?)?;
+    }
+    catch_up(first.py())
+}
+
+/// Outside a task's copy: gives this thread's own context what it lacks.
 #[inline]
 pub fn catch_up(py: Python<'_>) -> PyResult<()> {
-    if TAKEN.get() == COUNT.load(Relaxed) { Ok(()) } else { take(py) }
-}
-
-#[cold]
-fn take(py: Python<'_>) -> PyResult<()> {
-    let due = CHANGES.lock()[TAKEN.get()..].to_vec();
-    TAKEN.set(TAKEN.get() + due.len());
-    let decimal = || imported!(py, "decimal", "getcontext")?.call0();
-    for (change, _) in due.iter().filter(|(_, holder)| *holder != Some(thread::current().id())) {
-        match &**change {
-            Change::Variable(variable, value) => drop(variable.call_method1(py, "set", (value,))?),
-            Change::Decimal(field, value) => decimal()?.setattr(field, value)?,
-            Change::Trap(signal, is_on) => decimal()?.getattr("traps")?.set_item(signal, is_on)?,
-            Change::Undone => {}
-        }
+    let edition = EDITION.load(Relaxed);
+    if SEEN.replace(edition) != edition {
+        unseen(|| imported!(py, "hopstep._workers._contexts", "take")?.call0())?;
     }
     Ok(())
 }

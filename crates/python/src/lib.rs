@@ -130,6 +130,7 @@ mod _core {
             open, program_id, settle_files_soon, sows, watch_files,
         },
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
+        import_contexts::watch_contexts,
         launch::{Job, job, submit},
         log_records::{
             errors::{pack_error, unpack_error},

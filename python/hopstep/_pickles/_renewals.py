@@ -4,7 +4,11 @@ The class may hold the actor's state, and it may hold settings that the caller h
 attribute is replaced only if it has come different from last time, and the actor has left it alone.
 """
 
-import marshal
+import contextlib
+import functools
+import gc
+import io
+import pickle
 import threading
 import weakref
 from collections.abc import Iterator
@@ -18,9 +22,10 @@ from hopstep._pickles import _constants
 
 # The digest of each attribute as it last came.
 _given: weakref.WeakKeyDictionary[type, dict[str, object]] = weakref.WeakKeyDictionary()
-_globals: dict[str, object] = {}
 _this_thread = threading.local()
-_CODE = FunctionType, ModuleType, type, _core.RemoteFunction
+_MOST_PARTS = 2000
+_CACHED = type(functools.cache(len))
+_CODE = FunctionType, _CACHED, ModuleType, type, _core.RemoteFunction
 
 
 class _Call:
@@ -42,18 +47,16 @@ def expect(constants: _constants.Changes) -> None:
     _this_call().constants = constants
 
 
-def note_globals(names: dict[str, Any]) -> None:
-    """The script's that came with the actor's class, before its constructor runs."""
-    data = {k: v for k, v in names.items() if k[:2] != "__" and not isinstance(v, _CODE)}
-    _globals.update({name: _digest(it, set()) for name, it in data.items()})
+def changed_since_refs(file: str | None) -> dict[str, object]:
+    return _this_call().constants.get(file, {})
 
 
-def share_globals(used: dict[str, Any], actors: dict[str, Any]) -> None:
-    """A caller's function gets the actor's own, unless only the caller has changed it."""
-    for name in used.keys() & _globals.keys() & actors.keys():
-        first = _globals[name]
-        if _digest(used[name], set()) == first or _digest(actors[name], set()) != first:
-            used[name] = actors[name]
+def is_code(value: object) -> bool:
+    return isinstance(value, _CODE)
+
+
+def digest(value: object) -> object:
+    return _digest(value, set())
 
 
 def note(cls: type, attributes: dict[str, Any]) -> None:
@@ -70,12 +73,12 @@ def renew(cls: type, attributes: dict[str, Any]) -> None:
     for name, value in (attributes | {k: v for k, v in newer.items() if v is not ...}).items():
         if name == "__del__" or (name[:2] == "__" and type(value) is not FunctionType):
             continue
-        digest, before = _digest(value, set()), given.get(name, ...)
-        if digest == before:
+        now, before = digest(value), given.get(name, ...)
+        if now == before:
             continue
         if before == (_digest(vars(cls)[name], set()) if name in vars(cls) else ...):
             setattr(cls, name, value)
-            given[name] = digest
+            given[name] = now
 
 
 def _digest(value: Any, seen: set[int]) -> object:
@@ -84,24 +87,48 @@ def _digest(value: Any, seen: set[int]) -> object:
         value = value.__func__
     elif type(value) is property:
         value = value.fget
+    elif type(value) is _CACHED:
+        value = value.__wrapped__
+    if isinstance(value, type | ModuleType):
+        return id(value)
     if type(value) is not FunctionType:
-        try:
-            # Later versions depend on reference counts.
-            return hash(marshal.dumps(value, 2))
-        except ValueError:
-            from hopstep._modules._fingerprint import fingerprint
-
-            return _core.load_apart(lambda: fingerprint(value))
+        return _digest_data(value)
     names = value.__globals__
     if id(value) in seen or names.get("__name__") != "__main__":
-        return None
+        return value.__code__
     seen.add(id(value))
-    used = [_digest(names[it], seen) for it in _names(value.__code__) if it in names]
-    return value.__code__, _digest(value.__defaults__, seen), used
+    used = [_digest(names[it], seen) for it in names_in(value.__code__) if it in names]
+    cells = [it for cell in value.__closure__ or () for it in gc.get_referents(cell)]
+    held = [_digest(it, seen) for it in (value.__defaults__, value.__kwdefaults__, *cells)]
+    return value.__code__, held, used
 
 
-def _names(code: CodeType) -> Iterator[str]:
+class _BuiltIn(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        raise ValueError("it is not built-in data")
+
+
+def _digest_data(value: object) -> object:
+    pickler = _BuiltIn(file := io.BytesIO(), 5)
+    # A memo would show which equal strings are one object.
+    pickler.fast = True
+    with contextlib.suppress(ValueError, RecursionError):
+        pickler.dump(value)
+        return hash(file.getvalue())
+    from hopstep._modules._fingerprint import fingerprint
+
+    # That knows a function only by its name and line.
+    parts = [value]
+    for part in parts:
+        if not is_code(part) and len(parts) < _MOST_PARTS:
+            parts += gc.get_referents(part)[:_MOST_PARTS]
+    codes = {it.__code__ for it in parts if type(it) is FunctionType}
+    found = _core.load_apart(lambda: fingerprint(value))
+    return found and (found, codes)
+
+
+def names_in(code: CodeType) -> Iterator[str]:
     yield from code.co_names
     for constant in code.co_consts:
         if type(constant) is CodeType:
-            yield from _names(constant)
+            yield from names_in(constant)

@@ -7,7 +7,7 @@ import itertools
 import sys
 import threading
 import weakref
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
@@ -15,7 +15,8 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from hopstep import _context, _core
-from hopstep._pickles import _annotations, _constants, _renewals, _turns
+from hopstep._pickles import _actor_globals, _annotations, _constants, _turns
+from hopstep._pickles._actor_globals import is_empty
 
 # The globals of the remote function that this thread has loaded last.
 loaded = threading.local()
@@ -26,7 +27,6 @@ _serials: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
 # For a function that came in a task's result: the constants that the client gave that task.
 _sent: weakref.WeakKeyDictionary[FunctionType, dict[str, object]] = weakref.WeakKeyDictionary()
 _CONSTANTS = (str, int, float, bool, bytes, type(None))
-_CONTAINERS = (list, dict, set, defaultdict, Counter, deque)
 _READER = (lambda: loaded).__code__
 
 
@@ -50,7 +50,7 @@ def _keep(names: dict[str, Any]) -> dict[str, Any]:
 
 
 def _find(names: dict[str, Any]) -> dict[str, Any]:
-    # An actor's calls come at any time and from any client, so each pickle has its own globals.
+    # In an actor each pickle begins with its own. See `_actor_globals`.
     if not (turn := _core.turn()) or _context.actors_class:
         return names
     turn.script = turn.script or _turns.Script(names)
@@ -65,36 +65,20 @@ def fill(function: FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -
             if name not in script.names or script.lent.get(name, turn.number) != turn.number:
                 turn.check(name_of_global(name))
                 script.names[name], script.lent[name] = value, turn.number
-                (script.empty.add if _is_empty(value) else script.empty.discard)(name)
+                (script.empty.add if is_empty(value) else script.empty.discard)(name)
         slots["__globals__"] = {}
     elif (script := getattr(loaded, "script", None)) and script.names is function.__globals__:
         script.constants |= {k: v for k, v in slots["__globals__"].items() if type(v) in _CONSTANTS}
-        script.empty |= {k for k, v in slots["__globals__"].items() if _is_empty(v)}
-    elif _context.actors_class and turn and turn.script:
-        _share_empty(slots["__globals__"], function.__globals__.get("__file__"), turn.script)
+        script.empty |= {k for k, v in slots["__globals__"].items() if is_empty(v)}
     _set_state(function, attributes, slots)
-
-
-def _share_empty(used: dict[str, Any], file: str | None, actors: _turns.Script) -> None:
-    """The actor may fill a container that its callers leave empty, so each call gets the same."""
-    if file == actors.names.get("__file__"):
-        for name in [name for name, value in used.items() if _is_empty(value)]:
-            if name not in actors.names:
-                actors.names[name] = used[name]
-                actors.empty.add(name)
-            if name in actors.empty and type(actors.names[name]) is type(used[name]):
-                used[name] = actors.names[name]
-        _renewals.share_globals(used, actors.names)
+    if _context.actors_class and not _core.is_loading_arguments():
+        _actor_globals.adopt_stored(function)
 
 
 def _set_state(function: FunctionType, attributes: dict[str, Any], slots: dict[str, Any]) -> None:
     if annotate := _annotations.annotator(slots):
         slots["__annotate__"] = annotate
     cloudpickle._function_setstate(function, (attributes, slots))
-
-
-def _is_empty(value: Any) -> bool:
-    return type(value) in _CONTAINERS and not value
 
 
 def _given_constants(function: FunctionType) -> dict[str, object]:
@@ -131,7 +115,7 @@ def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, o
     if ours.get("__file__") == function.__globals__.get("__file__"):
         # The result's task has put nothing in it, so the reader's own is as good, and stays one.
         for name, value in slots["__globals__"].items():
-            if sent.get(name) == () and _is_empty(value) and type(ours.get(name)) is type(value):
+            if sent.get(name) == () and is_empty(value) and type(ours.get(name)) is type(value):
                 slots["__globals__"][name] = ours[name]
     _sent[function] = sent | newer
     _set_state(function, attributes, slots)

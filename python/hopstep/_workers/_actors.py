@@ -5,13 +5,13 @@ import concurrent.futures
 import contextlib
 import contextvars
 import inspect
-import sys
 import threading
 import traceback
 from typing import Any
 
 from hopstep import _core, actor
-from hopstep._pickles import _renewals
+from hopstep._pickles import _actor_globals
+from hopstep._workers import _contexts
 
 _ASYNC_CONCURRENCY = 1000
 # Methods that every actor has.
@@ -21,8 +21,8 @@ BUILT_IN = {"__ray_ready__": lambda: True, "__ray_terminate__": actor.exit_actor
 def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: Any) -> None:
     """Serves calls until the attempt is interrupted."""
     plain = actor._plain_class(remote_class)
-    if (turn := _core.turn()) and turn.script:
-        _renewals.note_globals(turn.script.names)
+    turn = _core.turn()
+    _actor_globals.begin(turn.script.names if turn and turn.script else None)
     if inspect.getmembers(plain, inspect.iscoroutinefunction):
         asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
     elif concurrency and concurrency > 1:
@@ -77,29 +77,30 @@ def _run(instance: object, letter: _core.Letter) -> None:
         _fail(letter, error)
 
 
-def _adopt(constructors: contextvars.Context) -> None:
-    for variable, value in constructors.items():
-        variable.set(value)
-    _own_decimal_context()
-
-
-def _own_decimal_context() -> None:
-    """It is changed in place, so calls that overlap must not share one."""
-    if hasattr(decimal := sys.modules.get("decimal"), "setcontext"):
-        decimal.setcontext(decimal.getcontext().copy())  # type: ignore[union-attr]
-
-
 def _serve_threaded(instance: object, threads: int) -> None:
-    pool = concurrent.futures.ThreadPoolExecutor(
-        threads, initializer=_adopt, initargs=(contextvars.copy_context(),)
-    )
+    constructors, this_thread = _contexts.end_constructor(instance), threading.local()
+
+    def begin() -> None:
+        this_thread.context = contextvars.Context()
+        for it in constructors:
+            this_thread.context.run(it.apply)
+
+    def run_in(context: contextvars.Context, letter: _core.Letter) -> None:
+        _contexts.take()
+        call = _contexts.begin_call(context)
+        try:
+            _run(instance, letter)
+        finally:
+            _contexts.end_call(call, is_held=True)
+
+    pool = concurrent.futures.ThreadPoolExecutor(threads, initializer=begin)
     calls: dict[int, Any] = {}
     busy: set[int] = set()
 
     def run(letter: _core.Letter) -> None:
         busy.add(threading.get_ident())
         try:
-            _run(instance, letter)
+            this_thread.context.run(run_in, this_thread.context, letter)
         finally:
             busy.discard(threading.get_ident())
 
@@ -145,11 +146,19 @@ async def _serve_async(
     calls: dict[int, Any] = {}
     # The mail thread's is empty. Each call's task copies this one.
     context = contextvars.copy_context()
+    _contexts.end_constructor(instance)
 
-    async def run(letter: _core.Letter) -> None:
+    def start(letter: _core.Letter) -> asyncio.Task[None]:
+        taken, own = _contexts.take(), context.copy()
+        return loop.create_task(run(letter, own, taken), context=own)
+
+    async def run(letter: _core.Letter, own: contextvars.Context, taken: int) -> None:
+        call: list[contextvars.Context] = []
         try:
-            _own_decimal_context()
             async with turns:
+                # A call before it may have run a set-up since `own` was made.
+                _contexts.apply_kept(taken)
+                call = _contexts.begin_call(own)
                 method, args, kwargs = letter.open(instance)
                 value = method(*args, **kwargs)
                 letter.answer(await value if inspect.iscoroutine(value) else value)
@@ -159,6 +168,8 @@ async def _serve_async(
                 *[KeyboardInterrupt] * isinstance(error, asyncio.CancelledError)
             ):
                 _fail(letter, error)
+        finally:
+            _contexts.end_call(call, is_held=False)
 
     def fetch() -> None:
         with contextlib.suppress(KeyboardInterrupt, RuntimeError):  # The instance has ended.
@@ -166,7 +177,7 @@ async def _serve_async(
                 loop.call_soon_threadsafe(
                     _start,
                     calls,
-                    lambda it: loop.create_task(run(it)),
+                    start,
                     *_core.next_mail(most),
                     context=context,
                 )

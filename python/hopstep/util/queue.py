@@ -5,10 +5,11 @@ No call that waits moves an item, as its caller may have given up. It only says 
 
 import asyncio
 import contextlib
+import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Generator, Iterable
 from queue import Empty, Full
-from typing import Any
+from typing import Any, NamedTuple
 
 from hopstep import _core, actor
 from hopstep.exceptions import RayActorError
@@ -21,6 +22,14 @@ _Parcel = tuple[bytes, list[Any], list[Any]]
 _Steps = Generator[Any, Any, Any]
 # How long a waiter that was woken has, before others are.
 _TURN_SECONDS = 0.05
+# How long a cancel waits for a call that moves an item.
+_LINGER_SECONDS = 5
+
+
+class _Putting(NamedTuple):
+    """A ref that says whether the item is in."""
+
+    ref: Any
 
 
 class _Line:
@@ -126,7 +135,7 @@ def _run(steps: _Steps) -> Any:
         ref = next(steps)
         while True:
             try:
-                value = _core.get(ref)
+                value = _core.get(ref.ref if type(ref) is _Putting else ref)
             except BaseException as error:
                 ref = steps.throw(error)
             else:
@@ -140,13 +149,50 @@ async def _run_async(steps: _Steps) -> Any:
         ref = next(steps)
         while True:
             try:
-                value = await ref
+                value = await (_outcome(ref.ref) if type(ref) is _Putting else ref)
             except BaseException as error:
                 ref = steps.throw(error)
             else:
                 ref = steps.send(value)
     except StopIteration as end:
         return end.value
+
+
+async def _linger(ref: Any) -> "asyncio.Future[Any]":
+    """Waits for a call through any more cancels, as its caller is leaving already."""
+    future: asyncio.Future[Any] = asyncio.ensure_future(ref)
+    deadline = time.monotonic() + _LINGER_SECONDS
+    while (left := deadline - time.monotonic()) > 0:
+        # A loop that is closing cancels all its tasks.
+        future = asyncio.ensure_future(ref) if future.cancelled() else future
+        if future.done():
+            future.exception()
+            break
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.wait([future], timeout=left)
+    future.cancel()
+    return future
+
+
+async def _outcome(ref: Any) -> Any:
+    """A put that has succeeded says so, as a retry would double its item."""
+    try:
+        return await ref
+    except asyncio.CancelledError:
+        future, task = await _linger(ref), asyncio.current_task()
+        if not (task and future.done()) or future.cancelled() or future.exception():
+            raise
+        if not future.result():
+            raise
+    asked = task.cancelling()
+
+    def cancel_again() -> None:
+        # A timeout takes its cancel back as its block ends.
+        if task.cancelling() >= asked and task.cancel():
+            task.uncancel()
+
+    asyncio.get_running_loop().call_soon(cancel_again)
+    return True
 
 
 def _wait(call: Any) -> _Steps:
@@ -185,27 +231,28 @@ class Queue:
     def _put(self, item: Any, left: float | None) -> _Steps:
         # A ref stands for its value, as in any call.
         parcels = _pack([(yield item) if isinstance(item, _core.ObjectRef) else item])
-        while not (yield self.actor.put.remote(parcels)):
+        while not (yield _Putting(self.actor.put.remote(parcels))):
             if left == 0:
                 raise Full
             left = yield from _wait(self.actor.await_room.remote(left))
 
-    def _take(self, count: int, left: float | None) -> _Steps:
+    def _take(self, count: int, left: float | None, owed: list[Any]) -> _Steps:
+        """The caller must wait for the calls in `owed`, or its exit could end them."""
         while True:
             taken = self.actor.take.remote(count)
             try:
                 parcels = yield taken
             except BaseException as error:
                 if not isinstance(error, RayActorError):
-                    self._put_back(taken)
+                    self._put_back(taken, owed)
                 raise
             if parcels is not None:
-                return self._unpack(parcels)
+                return self._unpack(parcels, owed)
             if left == 0:
                 raise Empty
             left = yield from _wait(self.actor.await_item.remote(left))
 
-    def _unpack(self, parcels: list[_Parcel]) -> list[Any]:
+    def _unpack(self, parcels: list[_Parcel], owed: list[Any]) -> list[Any]:
         items: list[Any] = []
         try:
             for pickle, refs, _ in parcels:
@@ -214,25 +261,41 @@ class Queue:
             # One that cannot be loaded would stop every later `get`, so the error takes its place.
             if isinstance(error, Exception):
                 del parcels[len(items)]
-            self._put_back(parcels)
+            self._put_back(parcels, owed)
             raise
         return items
 
-    def _put_back(self, parcels: Any) -> None:
+    def _put_back(self, parcels: Any, owed: list[Any]) -> None:
         with contextlib.suppress(RuntimeError):  # The client has shut down.
-            self.actor.put_back.remote(parcels)
+            owed.append(self.actor.put_back.remote(parcels))
+
+    def _get(self, count: int, left: float | None) -> list[Any]:
+        owed: list[Any] = []
+        try:
+            items: list[Any] = _run(self._take(count, left, owed))
+            return items
+        finally:
+            for ref in owed:
+                with contextlib.suppress(Exception):
+                    _core.wait([ref], timeout=_LINGER_SECONDS)
 
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         _run(self._put(item, _patience(block, timeout)))
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
-        return _run(self._take(1, _patience(block, timeout)))[0]
+        return self._get(1, _patience(block, timeout))[0]
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         await _run_async(self._put(item, _patience(block, timeout)))
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        return (await _run_async(self._take(1, _patience(block, timeout))))[0]
+        owed: list[Any] = []
+        try:
+            return (await _run_async(self._take(1, _patience(block, timeout), owed)))[0]
+        except (asyncio.CancelledError, Exception):
+            for ref in owed:
+                await _linger(ref)
+            raise
 
     def put_nowait(self, item: Any) -> None:
         self.put(item, block=False)
@@ -249,8 +312,7 @@ class Queue:
         """Gets so many, or none."""
         if num_items < 0:
             raise ValueError("num_items must be at least 0")
-        items: list[Any] = _run(self._take(num_items, 0))
-        return items
+        return self._get(num_items, 0)
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the queue's actor. Without `force`, the calls that were made before come first."""

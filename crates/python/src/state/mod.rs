@@ -48,6 +48,7 @@ pub use part::dict_of;
 use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
+pub use rule::is_in_set_up;
 pub use settings::note_chdir;
 pub use shape::{Shape, fixed_fields, is_constant, is_own, shape_of};
 pub use version::{list_holds, version};

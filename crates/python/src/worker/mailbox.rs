@@ -32,6 +32,8 @@ pub struct Letter {
     inputs: SmallVec<[Received; 1]>,
     began: Instant,
     trace: Option<trace_context::Entered>,
+    /// Its hold on the script's globals.
+    globals: Option<Py<PyAny>>,
     /// Until its method has ended.
     #[cfg(feature = "debugger")]
     debug: Option<Box<hopstep_protocol::debug::OfferDebug>>,
@@ -151,11 +153,28 @@ pub fn next_mail(py: Python<'_>, concurrency: u32) -> PyResult<(Vec<Letter>, Vec
             inputs,
             began,
             trace: None,
+            globals: None,
             #[cfg(feature = "debugger")]
             debug: letter.debug,
         })
     };
     Ok((letters.into_iter().map(open).collect::<PyResult<_>>()?, withdrawn.iter().map(|it| it.0).collect()))
+}
+
+/// For a function that has just been unpickled. Its holders could not all be given a new one.
+#[pyfunction]
+pub fn set_globals(function: &Bound<'_, PyAny>, names: Bound<'_, PyDict>) -> PyResult<()> {
+    let py = function.py();
+    let old = function.getattr(intern!(py, "__globals__"))?;
+    // SAFETY: a function's first field is its globals, which is checked. It owns a reference to them.
+    unsafe {
+        let field = function.as_ptr().add(1).cast::<*mut pyo3::ffi::PyObject>();
+        if !function.get_type().is(crate::imported!(py, "types", "FunctionType")?) || *field != old.as_ptr() {
+            return Err(PyValueError::new_err("this Python's functions are not laid out as hopstep expects"));
+        }
+        pyo3::ffi::Py_DecRef(field.replace(names.into_ptr()));
+    }
+    Ok(())
 }
 
 /// Ends this actor for good. Its attempt is then interrupted.
@@ -193,6 +212,7 @@ impl Letter {
         let answer = ActorRequest::Answer { by: self.instance.ticket, call: self.ticket, ending, spent };
         self.worker.send(&FromWorker::Actors(Box::new(answer)));
         self.inputs.clear();
+        self.globals = None;
     }
 }
 
@@ -227,7 +247,14 @@ impl Letter {
         CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (served,))?;
         // The values of its refs may renew the script's classes too.
         let load = || task::load_arguments(py, &mut self.inputs, |_, _, _| ());
-        let (mut args, kwargs) = crate::classes::in_arguments(load)?;
+        let loaded = crate::classes::in_arguments(load);
+        if crate::imported!(py, "hopstep._pickles._actor_globals", "arrived")?.len()? > 0 {
+            let client = call.options.tenant.client;
+            let other = (client != self.instance.tenant.client).then(|| format!("{client:?}"));
+            let adopt = crate::imported!(py, "hopstep._pickles._actor_globals", "adopt")?;
+            self.globals = Some(adopt.call1((other, loaded.is_ok()))?.unbind());
+        }
+        let (mut args, kwargs) = loaded?;
         let method = match self.name().rsplit('.').next().unwrap_or_default() {
             name @ ("__ray_ready__" | "__ray_terminate__") => {
                 crate::imported!(instance.py(), "hopstep._workers._actors", "BUILT_IN")?.get_item(name)?

@@ -359,7 +359,7 @@ impl<'py> Task<'py> {
                 true => imported!(py, "hopstep._futures", "run")?,
                 false => imported!(py, "hopstep._futures", "run_in_thread")?,
             };
-            context.run(|| run.call1((value,))).map(Returned::Value)
+            context.run_loop(|own| run.call1((value, own))).map(Returned::Value)
         } else if self.options().returns > 1 && kind.is(imported!(py, "types", "GeneratorType")?) {
             let next = value.getattr("__next__")?;
             let items = std::iter::from_fn(|| match context.run(|| next.call0()) {

@@ -13,6 +13,7 @@ mod loads;
 mod lookups;
 mod places;
 mod set_ups;
+mod stacks;
 mod stale;
 mod steps;
 mod things;
@@ -24,6 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::conflicts::{Client, Conflicts};
 use self::set_ups::{Repeats, SetUp, assigned_outside, set_ups_of, work_of};
+pub use self::stacks::is_in_set_up;
 pub use self::steps::Code;
 use self::steps::{How, Name};
 use self::things::{Key, Things};
