@@ -23,6 +23,6 @@ The values before and after are judged as the task ends. One that was made from 
 
 **My mistakes.** `decimal`'s variable has another name on Python 3.11 than later. And `self` reaches a store through a local's step, so flags on objects were missed at first.
 
-**Left.** A library's own lazy set-up is not seen, nor is one whose flag another function stores after it. What is set inside an asyncio task of the task's own is lost, as in a script.
+**Left.** A library's own lazy set-up is not seen, nor is one whose flag is stored by a function that it calls. What is set inside an asyncio task of the task's own is lost, as in a script.
 
 **Tests.** `tests/runtime/test_task_contexts.py`.
