@@ -14,6 +14,9 @@ Subject: Holds, timeouts and races
 
 The worker knows how long the thread worked and how long it waited, and says so before the answer. The call's clock then skips that far.
 
+**It brought a bug,** which a model tester found. A call that waited for the paused one's file lock ended just after the resume, before the worker's clock had heard of that. It was charged the whole pause, and its caller timed out.
+Now the tracer must still have a stop, and no more is charged than the time since a stop last began or ended. So nothing is charged while the actor only waits for a paused task.
+
 **Left.** A call that works or blocks in a socket *past* the resume still counts the pause as no time. A sleep that does so is put off, as before.
 
-**Test.** `test_a_call_that_ends_during_anothers_pause_keeps_its_length`.
+**Tests.** `test_a_call_that_ends_during_anothers_pause_keeps_its_length` and `test_a_call_that_waits_for_a_paused_calls_file_lock_is_not_charged`.

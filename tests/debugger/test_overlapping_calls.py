@@ -1,6 +1,7 @@
 """Each call of an actor is a task of its own to a step, though others overlap it."""
 
 import asyncio
+import fcntl
 import time
 
 import pytest
@@ -83,6 +84,20 @@ class ThreadedDesk:
     def keep(self, refs):
         self.kept = refs[0].future()
 
+    def write(self, gate):
+        with gate.with_suffix(".lock").open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            gate.touch()
+            time.sleep(0.1)
+            fcntl.flock(file, fcntl.LOCK_UN)  # @unlocks
+            time.sleep(0.1)
+
+    def read(self, gate):
+        eventually(gate.exists, PATIENCE)
+        with gate.with_suffix(".lock").open() as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+        return "read"
+
     def quick(self):
         return "quick"
 
@@ -102,6 +117,14 @@ def race(how):
         return hopstep.get(refs, timeout=0.7)
     except hopstep.exceptions.GetTimeoutError:
         return "timed out"
+
+
+@hopstep.remote
+def write_and_read(gate):
+    desk = ThreadedDesk.remote()
+    hopstep.get(desk.total.remote([]))
+    _, read = desk.write.remote(gate), desk.read.remote(gate)
+    return hopstep.get(read, timeout=2)
 
 
 @hopstep.remote
@@ -248,6 +271,16 @@ def test_a_call_that_ends_during_anothers_pause_keeps_its_length(session, how, u
     time.sleep(2.5)
     stop.resume()
     assert result(ref) == undebugged
+
+
+def test_a_call_that_waits_for_a_paused_calls_file_lock_is_not_charged(session, tmp_path):
+    session.break_at(location_of(__file__, "unlocks"))
+    refs = [launch(session, write_and_read, tmp_path / name) for name in "abcd"]
+    stops = [session.wait(PATIENCE) for _ in refs]
+    time.sleep(2.5)
+    for index, stop in enumerate(stops):
+        (stop.next(PATIENCE) if index % 2 else stop).resume()
+    assert result(refs) == ["read"] * 4
 
 
 def test_into_an_actor_with_no_constructor_says_so(session):

@@ -7,6 +7,7 @@ import pytest
 from debugging import result
 
 import hopstep
+from hopstep.debug import Session
 from support import PATIENCE, eventually, location_of
 from support.sessions import launch
 
@@ -106,3 +107,12 @@ def test_a_catch_has_nothing_to_say_of_a_lone_threads_depth(s, depth):
     assert result(hopstep.remote(quote).remote(depth))
     eventually(s.snapshots, PATIENCE)
     assert passes(s) == []
+
+
+def test_a_catch_says_that_its_match_is_another_sessions(s):
+    leg = hopstep.remote(confirm)
+    with Session() as other:
+        other.catch("confirm")
+        assert result([launch(s, leg), launch(s, leg)]) == [True, True]
+        [said] = eventually(lambda: passes(other), PATIENCE)
+        assert "another session is debugging them" in said

@@ -5,7 +5,6 @@ import contextlib
 import pytest
 from front_support import Editor, gated_job
 
-from known_issues.open_bugs import expect, known
 from support import line_of
 
 
@@ -224,7 +223,6 @@ def test_step_into_target_enters_a_function_from_a_factory(editor, write_script)
     assert km_in_target(editor, write_script(script), "sea") == "2"
 
 
-@known("a comprehension's variable has no value yet, so it is taken for a function's own name")
 def test_step_into_target_enters_a_comprehensions_function(editor, write_script):
     script = """
         import hopstep
@@ -239,8 +237,7 @@ def test_step_into_target_enters_a_comprehensions_function(editor, write_script)
         hopstep.get(refs)
     """
     km = km_in_target(editor, write_script(script), "way")
-    assert km != "1", "the step has entered the other function"
-    expect(km, "2")
+    assert km == "2"
 
 
 WRAPPED = "def wrap(f):\n    def wrapper(km): return f(km)\n    return hopstep.remote(wrapper)\n"
@@ -252,17 +249,14 @@ TWINS = {
 }
 
 
-@known("a target goes by its function's names, which both have")
 @pytest.mark.parametrize("kind", TWINS)
 def test_step_into_target_tells_functions_of_one_name_apart(editor, write_script, kind):
     script = f"import hopstep\ndef price(km):\n    return km\nkm = 0\n{TWINS[kind]}\n"
     script += "refs = [air.remote(1), sea.remote(2)]  # @launch\nhopstep.get(refs)\n"
     km = km_in_target(editor, write_script(script), "sea")
-    assert km != "1", "the step has entered the other function"
-    expect(km, "2")
+    assert km == "2"
 
 
-@known("a name that any lambda or comprehension of the statement binds is not evaluated")
 @pytest.mark.parametrize(
     "launch", ["(lambda way=way: way.remote(2))()", "way.remote(sum(way for way in [1, 1]))"]
 )
@@ -280,5 +274,4 @@ def test_step_into_target_enters_an_alias_that_an_inner_scope_reuses(editor, wri
         hopstep.get(refs)
     """
     km = km_in_target(editor, write_script(script), "way")
-    assert km != "1", "the step has entered the other function"
-    expect(km, "2")
+    assert km == "2"

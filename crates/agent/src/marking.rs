@@ -323,6 +323,7 @@ fn orders_for(rt: &mut Runtime<impl Host>, worker: WorkerId, ticket: Ticket) -> 
         let may_adopt = rt.executor[&ticket].debug.marker().is_some() && deeds::is_in_retry(rt, ticket);
         return (may_adopt || !tests.is_empty()).then_some(OfferDebug::Test(tests));
     };
+    catch::report_passes(rt, ticket);
     subscriptions::introduce(rt, session, worker);
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
     preforks::note_worker_taken(rt, session, ticket);

@@ -366,6 +366,11 @@ impl View {
         Live(self.frame.bind(py).clone())
     }
 
+    /// The frame that runs its line, which before Python 3.12 may be a comprehension's.
+    pub fn innermost<'py>(&self, py: Python<'py>) -> Live<'py> {
+        Live(self.comprehensions.last().unwrap_or(&self.frame).bind(py).clone())
+    }
+
     pub fn scope(&self, py: Python<'_>) -> PyResult<Scope> {
         let scope = Scope { home: self.home.clone(), ..self.live(py).scope()? };
         for frame in &self.comprehensions {

@@ -17,7 +17,7 @@ use crate::names::FullNames;
 use crate::search;
 use crate::state::{self, State};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, backend, breakpoints, control, methods, pace, strands};
+use crate::{ThreadHandle, backend, breakpoints, control, methods, pace, source, strands};
 
 /// What expressions call the exception at a failure, and the value after a `finish`, as in pdb.
 pub(crate) const EXCEPTION: &str = "__exception__";
@@ -288,6 +288,7 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
         let (names, stack) = (FullNames::of_function(callable)?, stack_from(Live::current(py))?);
         // The statement's `.remote` may be a wrapper of the program's.
         let from = stack.iter().find(|it| it.shown.function != "remote");
+        let from = from.map(|view| (view, source::callee(&view.innermost(py)).ok().flatten()));
         Ok(state::with(|state| {
             let Some(searcher) = state.searcher_for(me) else { return false };
             state

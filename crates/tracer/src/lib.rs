@@ -65,6 +65,6 @@ pub use methods::{enter_method, leave_constructor, leave_method};
 pub use past::reads::after_get;
 pub use past::{Given, expect_return, pause_now};
 pub use slow::examine;
-pub use stop::{is_stopped_or_stepping, time_parked};
+pub use stop::{age_of_stops, is_stopped_or_stepping, time_parked};
 pub use versions::check_python;
 pub use watches::{unwatch, watch};

@@ -11,7 +11,7 @@ use crate::inspect::expression::Expression;
 use crate::inspect::question::Question;
 use crate::mode::{Anchor, Mode, Stride};
 use crate::names::FullNames;
-use crate::search::{Held, Search};
+use crate::search::{Aim, Held, Search};
 use crate::source::Statements;
 use crate::state::{self, State, fail};
 use crate::stop::{self, Arming, Stage};
@@ -109,17 +109,21 @@ impl Departure {
             }
             return Ok(());
         }
-        let target = self.in_full(py, target)?;
+        let callee = match &target {
+            Target::Name(name) => name.trim_start_matches("*.").strip_suffix(".remote").map(str::to_owned),
+            _ => None,
+        };
+        let aim = Aim { target: self.in_full(py, target)?, callee };
         // An index counts in the line that was ambiguous, even once that line is over.
         let is_settled =
-            !self.held.is_empty() && self.stage == Stage::AfterLine && matches!(target, Target::Index(_));
-        match self.held.matching(&target).as_slice() {
+            !self.held.is_empty() && self.stage == Stage::AfterLine && matches!(aim.target, Target::Index(_));
+        match self.held.matching(&aim).as_slice() {
             [only] => self.resume(Mode::Run, Some(only.task)),
             [] if self.stage == Stage::Failed => self.refuse("the task has failed, and launches no more"),
             [] if self.stage == Stage::Returning => {
                 self.refuse("the task is returning, and launches no more")
             }
-            [] if !is_settled => self.search(py, target)?,
+            [] if !is_settled => self.search(py, aim)?,
             matching => state::with(|state| state.pause_again(self.thread, matching.to_vec(), self.step)),
         }
         Ok(())
@@ -155,7 +159,7 @@ impl Departure {
         Ok(Target::Name(meant.unwrap_or(name).to_owned()))
     }
 
-    fn search(&self, py: Python<'_>, target: Target) -> PyResult<()> {
+    fn search(&self, py: Python<'_>, aim: Aim) -> PyResult<()> {
         let statements = Statements::of(&self.view.shown.file, &self.view.live(py).globals()?)?;
         let mut statement = statements.around(self.view.shown.line);
         // `breakpoint()` is written above the line that it is meant for.
@@ -166,7 +170,7 @@ impl Departure {
         }
         let earlier = Some(&self.held).filter(|_| self.stage == Stage::InLine);
         let anchor = Anchor::new(py, &self.view);
-        self.resume(Search::begin(self.thread, self.step, anchor, statement.lines(), target, earlier), None);
+        self.resume(Search::begin(self.thread, self.step, anchor, statement.lines(), aim, earlier), None);
         Ok(())
     }
 

@@ -27,6 +27,21 @@ const ROUND: Duration = Duration::from_secs(1);
 struct Traits {
     names: FullNames,
     is_written: bool,
+    /// The `f` of the `f.remote(...)` that has made it, if its text is known.
+    callee: Option<String>,
+}
+
+/// The launches that an `into` is for.
+pub(crate) struct Aim {
+    pub target: Target,
+    /// The `f` of an `f.remote` in the statement's text, which decides where a launch's own is known.
+    pub callee: Option<String>,
+}
+
+impl From<Target> for Aim {
+    fn from(target: Target) -> Self {
+        Self { target, callee: None }
+    }
 }
 
 /// Launches that their owner keeps from starting.
@@ -42,8 +57,8 @@ impl Held {
         self.launches.is_empty()
     }
 
-    pub fn matching(&self, target: &Target) -> Vec<Candidate> {
-        let matching = self.launches.iter().filter(|(launch, traits)| matches(target, launch, traits));
+    pub fn matching(&self, aim: &Aim) -> Vec<Candidate> {
+        let matching = self.launches.iter().filter(|(launch, traits)| matches(aim, launch, traits));
         matching.map(|(launch, _)| launch.clone()).collect()
     }
 
@@ -58,8 +73,11 @@ impl Held {
     }
 }
 
-fn matches(target: &Target, launch: &Candidate, Traits { names, is_written }: &Traits) -> bool {
-    match target {
+fn matches(aim: &Aim, launch: &Candidate, Traits { names, is_written, callee }: &Traits) -> bool {
+    if let (Some(wanted), Some(callee), true) = (&aim.callee, callee, is_written) {
+        return wanted == callee;
+    }
+    match &aim.target {
         Target::Only => true,
         Target::Written => *is_written,
         Target::Index(index) => *index == launch.index,
@@ -75,7 +93,7 @@ pub(crate) struct Search {
     pub step: StepId,
     pub anchor: Anchor,
     lines: RangeInclusive<u32>,
-    target: Target,
+    aim: Aim,
     held: Held,
     /// When what is held must be decided. After a round with no match, the next match begins another.
     deadline: Option<Instant>,
@@ -91,7 +109,7 @@ impl Search {
         step: StepId,
         anchor: Anchor,
         lines: RangeInclusive<u32>,
-        target: Target,
+        aim: Aim,
         earlier: Option<&Held>,
     ) -> Mode {
         let held = Held { launches: Vec::new(), made: earlier.map_or(0, |held| held.made) };
@@ -100,7 +118,7 @@ impl Search {
             step,
             anchor,
             lines,
-            target,
+            aim,
             held,
             deadline,
             is_launching: false,
@@ -124,15 +142,16 @@ impl Search {
         function: &str,
         names: FullNames,
         args: String,
-        from: Option<&View>,
+        from: Option<(&View, Option<String>)>,
     ) -> bool {
-        let is_written =
-            from.is_some_and(|it| it.shown.file == self.anchor.file && self.lines.contains(&it.shown.line));
-        let traits = Traits { names, is_written };
+        let is_written = from
+            .as_ref()
+            .is_some_and(|(it, _)| it.shown.file == self.anchor.file && self.lines.contains(&it.shown.line));
+        let traits = Traits { names, is_written, callee: from.and_then(|(_, callee)| callee) };
         let launch = Candidate { index: self.held.made, task, function: function.to_owned(), args };
         self.held.made += 1;
         self.is_launching = true;
-        if self.deadline.is_none() && matches(&self.target, &launch, &traits) {
+        if self.deadline.is_none() && matches(&self.aim, &launch, &traits) {
             self.deadline = Some(begin_round(thread, self.step));
         }
         if self.deadline.is_some() {
@@ -144,7 +163,7 @@ impl Search {
     /// True if there is no more to wait for: the round is over, or the index that was asked for has come.
     pub fn launched(&mut self) -> bool {
         self.is_launching = false;
-        self.is_due() || matches!(self.target, Target::Index(index) if index < self.held.made)
+        self.is_due() || matches!(self.aim.target, Target::Index(index) if index < self.held.made)
     }
 
     fn is_due(&self) -> bool {
@@ -163,7 +182,7 @@ fn time_out(thread: ThreadHandle, step: StepId) {
     let must_pause = |state: &mut State| {
         let ticket = state.threads.get(&thread)?.ticket;
         let search = state.search_mut(thread).filter(|search| search.is_due())?;
-        if search.held.matching(&search.target).is_empty() {
+        if search.held.matching(&search.aim).is_empty() {
             state::waiting(ticket, search.step, "a matching launch: the line is still running".to_owned());
         }
         Some(state.decide(thread, false))
@@ -211,7 +230,8 @@ impl State {
         if let Some(Mode::Stepping { step, stride: Stride::Step { enters_launch: true }, anchor }) =
             self.threads.get(&thread).map(|thread| &thread.mode)
         {
-            let search = Search::begin(thread, *step, anchor.clone(), 0..=u32::MAX, Target::Index(0), None);
+            let search =
+                Search::begin(thread, *step, anchor.clone(), 0..=u32::MAX, Target::Index(0).into(), None);
             self.set_mode(thread, search);
         }
     }
@@ -229,7 +249,7 @@ impl State {
             return false;
         };
         let is_other =
-            matches!(&search.target, Target::Name(name) if name.rsplit('.').next() != Some(function));
+            matches!(&search.aim.target, Target::Name(name) if name.rsplit('.').next() != Some(function));
         let is_first = !is_other && !std::mem::replace(&mut search.has_passed_actor, true);
         if is_first {
             state::waiting(ticket, search.step, format!("a task's launch: {NEVER_STOPS}"));
@@ -270,7 +290,7 @@ impl State {
     fn decide(&mut self, thread: ThreadHandle, line_is_over: bool) -> bool {
         let Some(ticket) = self.threads.get(&thread).map(|thread| thread.ticket) else { return false };
         let Some(search) = self.search_mut(thread) else { return false };
-        match search.held.matching(&search.target).as_slice() {
+        match search.held.matching(&search.aim).as_slice() {
             [only] => {
                 search.free(ticket, Some(only.task));
                 self.set_mode(thread, Mode::Run);
@@ -286,7 +306,7 @@ impl State {
 
     fn pause_ambiguous(&mut self, thread: ThreadHandle, scene: Scene) {
         let Some(search) = self.search_mut(thread) else { return self.discard(scene) };
-        let (step, candidates) = (search.step, search.held.matching(&search.target));
+        let (step, candidates) = (search.step, search.held.matching(&search.aim));
         // With no match, nothing stays held: the search frees its launches as it ends.
         let held = if candidates.is_empty() { Held::default() } else { std::mem::take(&mut search.held) };
         self.pause(thread, scene, Reason::Ambiguous(candidates), Some(step), held);

@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::frames::Live;
 use crate::guard::unseen;
 use crate::host::host;
 use crate::inspect::known::import;
@@ -42,6 +43,28 @@ pub(crate) fn text<'py>(
     let file = unfrozen(file, globals);
     let lines: Vec<String> = cache.call_method1("getlines", (&*file, globals))?.extract()?;
     Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The `f` of the `f.remote(...)` or `f.options(...).remote(...)` that the frame is in, if that is all that it says.
+pub(crate) fn callee(frame: &Live<'_>) -> PyResult<Option<String>> {
+    let (py, code) = (frame.0.py(), frame.code());
+    let span =
+        code.0.call_method0("co_positions")?.try_iter()?.nth(frame.offset()? as usize / 2).transpose()?;
+    let Some([Some(first), Some(last), Some(start), Some(end)]) =
+        span.map(|it| it.extract::<[Option<usize>; 4]>()).transpose()?
+    else {
+        return Ok(None);
+    };
+    let source = text(py, &code.file()?, Some(&frame.globals()?))?;
+    let read = || {
+        let mut lines = Vec::from_iter(source.lines().take(last).skip(first.checked_sub(1)?));
+        *lines.last_mut()? = lines.last()?.get(..end)?;
+        let call = lines.concat().get(start..)?.to_owned();
+        let (name, _) = call.split_once('(').filter(|_| call.matches(".remote").count() == 1)?;
+        let name = name.strip_suffix(".remote").or(name.strip_suffix(".options"))?;
+        name.chars().all(|it| it.is_alphanumeric() || "_.".contains(it)).then(|| name.to_owned())
+    };
+    Ok(read())
 }
 
 /// The code of a module that is frozen into Python, such as `os.path`, does not name its file.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{FromTracer, Pace, Progress, Reason, Remark, StepError, StepId};
 use hopstep_protocol::{PeerId, Ticket};
@@ -37,6 +37,8 @@ pub(crate) struct State {
     pub threads: FxHashMap<ThreadHandle, Thread>,
     pub calls: crate::methods::Calls,
     pub last_serial: u32,
+    /// When a stop last began or ended.
+    pub last_move: Option<Instant>,
     /// Events that were switched off as unwanted may now be wanted.
     pub wants_more: bool,
     /// Dropping a frame can run user code, so that waits until the lock is free.

@@ -134,6 +134,7 @@ impl State {
         self.end_entry(ticket, step);
         let frames = stack.iter().map(|view| view.shown.clone()).collect();
         let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args, call };
+        self.last_move = Some(Instant::now());
         standstill::report_locks(paused.stop);
         send(FromTracer::Paused(paused.clone()));
         if let Some(thread) = self.threads.get_mut(&handle) {
@@ -162,6 +163,7 @@ impl State {
             stop.held.free(thread.ticket, chosen);
             crate::effects::note_resumed(stop.paused.stop);
             thread.callbacks = None;
+            self.last_move = Some(Instant::now());
             self.discard(stop);
             self.review_pace(handle);
         }
@@ -256,6 +258,12 @@ thread_local! {
 /// For how long the calling thread has stood at stops.
 pub fn time_parked() -> Duration {
     PARKED.get()
+}
+
+/// For how long this process has had the stops that it has now. `None` if it has none.
+pub fn age_of_stops() -> Option<Duration> {
+    let has_any = |state: &State| state.threads.values().any(|it| it.stop.is_some());
+    state::with(|state| state.last_move.filter(|_| has_any(state))).map(|it| it.elapsed())
 }
 
 /// Whether any of the attempt's threads is.

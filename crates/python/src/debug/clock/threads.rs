@@ -69,11 +69,14 @@ pub fn catch_up(has_waited: bool) {
     }
 }
 
-/// As a threaded actor's call ends. During a pause, says for how much of it this thread has worked.
+/// As a threaded actor's call ends. During another's stop, says for how much of it this thread has worked.
+///
+/// The clock hears late of a resume, which may have freed a lock that this call waited for. So the tracer is asked.
 pub fn report_work(call: Ticket) {
     let Some((ticket, clock)) = side_ticket().and_then(|it| Some((it, clock_of(it)?))) else { return };
+    let Some(stopped) = hopstep_tracer::age_of_stops() else { return };
     let (now, tasks_lag) = (real_time(), readings::left_out(ticket, real_time()));
-    let worked = (tasks_lag - lag(tasks_lag, false)).min(now - clock.told_at);
+    let worked = (tasks_lag - lag(tasks_lag, false)).min(now - clock.told_at).min(stopped.as_secs_f64());
     if clock.is_paused && worked > NEGLIGIBLE {
         outside::doubt(call, worked);
     }
