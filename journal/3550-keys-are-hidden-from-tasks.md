@@ -35,6 +35,8 @@ Other users' work has fork servers of its own. Its first task on a node waits fo
 
 A worker also reads its client's `/proc`, to learn whether that is alive on this machine and which files it has open. I took that for a small loss. Then 344 tests ran with the keys hidden from everyone, and one lost a task's file: a worker's clean-up no longer waited for the client. The node now answers that question too. The only other failure was a task that opens a file through its client's `/proc`, which is as meant.
 
+A model tester found another. Where the machine's mounts are private, as with no systemd, a later mount never reaches such a namespace. A task then wrote its rows under the mount point. The node now watches its mounts, and replaces those fork servers and their workers when a private one changes. A task or an actor that is already running keeps its old view.
+
 ## What is left
 
 - Most containers and Ubuntu's AppArmor allow no such namespace. The node then runs the task as before, and logs that. To refuse would stop every engineer's work on Kubernetes.

@@ -17,9 +17,11 @@ The results of a task that counts as joining are *delayed*. A task that has one 
 
 A job's own result is never delayed, since `result(timeout=)` is a wait for its joins too.
 
+At first a request stood still if *any* of its refs was delayed. A second model tester got a late value from `get([joiner, slow], timeout=2)`. Now it stands still only while it would have ended but for joins.
+
 **Cost.** A `get` or `wait` with a timeout no longer gives up on a task that joins. With an endless child and no deadline, it waits for ever, as the job itself would.
 
-**Left.** A loop that polls, and a caller that waits behind such a task at an actor or for a resource, still count the time.
+**Left.** The time still counts for a loop that polls, for `asyncio`'s timeouts, and for a caller of an actor that waits for such a result. A joiner can also lose a race that it would win. Only the first option would end those.
 
 ## A second gap
 

@@ -6,6 +6,8 @@ Subject: Saved jobs and their store
 
 **Cause.** The order reaches nodes at different times, so each refuses that user's tasks for a while. The fix for an old cancel that ended a retry had exempted all saved jobs' tasks from that bar, and nothing took its place.
 
-**Fix.** The order's second round names the saved jobs that the first has ended. Each node bars those by id, as a cancel of one job does.
+**Fix.** The order's second round names the saved jobs that the first has found. Each node bars those by id, as a cancel of one job does. At first it named only those that it had ended, and a second tester's failed job ran on.
 
-**Test.** `test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes`.
+The second round also ends no other saved job's tasks. It can come 4 s after the first, if a client is frozen. A job that was submitted meanwhile lost its booking, and stored success.
+
+**Tests.** `test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes`, `test_a_job_that_begins_during_a_users_cancel_is_left_whole`.

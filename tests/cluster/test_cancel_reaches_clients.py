@@ -188,7 +188,14 @@ def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
     assert ("answer from n2" in sweep.stdout + sweep.stderr) == is_in_doubt, sweep
 
 
-def test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes(tmp_path):
+@pytest.mark.parametrize("error", [TaskCancelledError, KeyError], ids=["running", "failed"])
+def test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes(tmp_path, error):
+    def start():
+        chains = [hop.remote(count) for count in range(20)]
+        if error is KeyError:
+            raise KeyError
+        return chains
+
     @hopstep.remote(num_cpus=0)
     def hop(count):
         note(tmp_path / "hops")
@@ -210,11 +217,11 @@ def test_a_users_cancel_ends_a_saved_job_whose_tasks_are_between_nodes(tmp_path)
             )
         machines.settle()
         with connected(machines.file):
-            job = hopstep.submit(lambda: [hop.remote(count) for count in range(20)]).id
+            job = hopstep.submit(start).id
         eventually(lambda: len(lines(tmp_path / "hops")) > 200, PATIENCE)
         run_hopstep("cancel", "--user=operator", cluster=machines.file)
         with connected(machines.file):
-            with pytest.raises(TaskCancelledError):
+            with pytest.raises(error):
                 hopstep.job(job).result(PATIENCE)
             eventually(is_at_rest, PATIENCE, "the job's tasks to end")
 

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 import hopstep
-from support import PATIENCE, run_hopstep, run_script
+from support import PATIENCE, eventually, run_hopstep, run_script
 from support.machines import Machines
 
 KEYS = ["authority.pem", "node.pem", "operator.pem"]
@@ -86,6 +86,18 @@ def test_an_engineers_task_has_its_large_values_and_its_files(node, tmp_path):
         assert hopstep.get(keep.remote(hopstep.put(first), [hopstep.put(second)])) == first[::-1]
     assert (tmp_path / "kept").read_bytes() == first + second
     assert (tmp_path / "kept").stat().st_uid == os.geteuid()
+
+
+def test_an_engineers_task_sees_a_disk_that_is_mounted_later(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    is_mounted = hopstep.remote(os.path.ismount)
+    with started(tmp_path, USERS["root"]) as (machines, ada), hopstep.init(ada):
+        assert not hopstep.get(is_mounted.remote(disk))
+        beside = ["nsenter", f"--target={machines.pids()['n0']}", "--user", "--mount"]
+        subprocess.check_call(
+            [*beside, "--preserve-credentials", "mount", "-t", "tmpfs", "-", disk]
+        )
+        eventually(lambda: hopstep.get(is_mounted.remote(disk)), PATIENCE)
 
 
 PARTS = """

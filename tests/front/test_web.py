@@ -4,8 +4,10 @@ import contextlib
 import ctypes
 import http.client
 import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 from urllib.parse import urlsplit
@@ -39,8 +41,13 @@ def fetch(site, path, **headers):
 
 
 @pytest.fixture
-def site(make_cluster):
-    with serving(make_cluster(2, 2)) as url:
+def nodes(make_cluster, request):
+    return make_cluster(getattr(request, "param", 2), 2, node="n0")
+
+
+@pytest.fixture
+def site(nodes):
+    with serving(nodes) as url:
         yield url
 
 
@@ -271,3 +278,93 @@ def test_an_engineer_sees_no_actor_or_saved_job_of_anothers(make_cluster, tmp_pa
             for view in "actors/all", "saved/%5B%5D":
                 status, text = fetch(site, f"/api/{view}?TOKEN")
                 assert (status, text.count("secret")) == (200, count)
+
+
+@pytest.mark.parametrize("nodes", [3], indirect=True)
+def test_every_listing_names_a_node_that_it_lacks(nodes, site, page):
+    ref = crash.options(node="n2", labels={"order": "O-17"}).remote("")
+    hopstep.wait([ref], timeout=PATIENCE)
+    page.goto(f"{site}#/search/O-17")
+    see(page, "× crash")  # noqa: RUF001
+    nodes.kill("n2")
+    nodes.wait_for_state("n2", "lost")
+    for view in "jobs", "failures", "actors", "search/O-17":
+        page.goto(f"{site}#/{view}")
+        see(page, "Lost: n2. This page lacks")
+
+
+def test_a_page_says_when_it_is_old(site, page):
+    page.clock.install()
+    for view in "actors", "cluster":
+        page.goto(f"{site}#/{view}")
+        see(page, "Click a class" if view == "actors" else "2 of 2 nodes up")
+        assert " old" not in page.inner_text("#age")
+        page.route(
+            "**/api/cluster*", lambda route: None if view == "cluster" else route.continue_()
+        )  # noqa: B023
+        page.clock.fast_forward(40_000)
+        see(page, re.compile(r"this page is 4\d.\d s old"))
+        page.unroute_all()
+
+
+def test_a_draining_node_is_shown_so_at_once(nodes, site, page):
+    _ref = hang.options(node="n1").remote()
+    eventually(
+        lambda: (
+            "calling the carrier" in run_hopstep("logs", hopstep.job(_ref).id, cluster=nodes).stdout
+        )
+    )
+    os.kill(nodes.pid("n1"), signal.SIGTERM)
+
+    def draining():
+        top = json.loads(run_hopstep("top", "--json", cluster=nodes).stdout)
+        return [it["name"] for it in top["nodes"] if it["draining"]]
+
+    assert eventually(draining, PATIENCE) == ["n1"]
+    page.goto(site)
+    page.get_by_role("cell", name="draining").wait_for()
+
+
+def test_each_failure_has_its_own_traceback_and_its_id_leads_there(site, page):
+    @hopstep.remote(max_retries=0)
+    def refuse(is_first):
+        if is_first:
+            raise ValueError("no credit")
+        raise ValueError("no route")
+
+    first = refuse.remote(True)
+    hopstep.wait([first], timeout=PATIENCE)
+    hopstep.wait([refuse.remote(False)], timeout=PATIENCE)
+    page.goto(f"{site}#/failures")
+    see(page, 'raise ValueError("no route")')
+    page.get_by_role("button", name="Traceback").last.click()
+    see(page, 'raise ValueError("no credit")')
+    page.get_by_label("Find by label").fill(hopstep.job(first).id)
+    page.get_by_label("Find by label").press("Enter")
+    see(page, "Task or job")
+    see(page, 'raise ValueError("no credit")')
+    assert "no route" not in page.inner_text("main")
+
+
+def test_a_link_to_a_task_that_has_left_the_tree_says_so(site, page):
+    @hopstep.remote
+    def quote_and_hang():
+        hopstep.get(hopstep.remote(lambda: print("child", hopstep.current().task_id)).remote())
+        wait_for_the_carrier()
+
+    job = hopstep.job(_ref := quote_and_hang.remote()).id
+    logged = lambda: fetch(site, f"/api/logs/{job}?TOKEN")[1]  # noqa: E731
+    child = eventually(lambda: re.search(r"child ([\w-]+)", logged()), PATIENCE)[1]
+    eventually(lambda: child not in fetch(site, f"/api/tasks/{job}?TOKEN")[1], PATIENCE)
+    page.goto(f"{site}#/job/{job}/{child}")
+    see(page, f"Task {child} is not in this tree")
+
+
+def test_an_engineers_search_counts_only_the_hidden_failures_that_match(nodes, tmp_path):
+    refs = [crash.options(labels={"order": f"O-{it}"}).remote("") for it in range(3)]
+    hopstep.wait(refs, num_returns=3, timeout=PATIENCE)
+    run_hopstep("credentials", "issue", "bob", cluster=nodes, cwd=tmp_path)
+    done = run_hopstep(
+        "failures", "--label=order=O-1", "--json", cluster=tmp_path / "bob/cluster.json"
+    )
+    assert json.loads(done.stdout)["hidden"] == 1

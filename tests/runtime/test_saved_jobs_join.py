@@ -225,7 +225,7 @@ def test_nor_does_it_count_for_whatever_waits_for_the_joiners_result(make_cluste
     assert "unread" in lines(tmp_path / "booked")
 
 
-def test_a_gets_timeout_counts_again_after_the_wait(make_cluster, tmp_path):
+def test_a_get_still_times_out_on_another_task_beside_the_joiner(make_cluster, tmp_path):
     @hopstep.remote(node="n0")
     def order(folder):
         endless = hopstep.remote(num_cpus=0)(time.sleep).remote(600)
@@ -233,10 +233,13 @@ def test_a_gets_timeout_counts_again_after_the_wait(make_cluster, tmp_path):
             hopstep.get([accept.remote(folder), endless], timeout=2)
         except GetTimeoutError:
             hopstep.cancel(endless, force=True)
+            note(folder / "gave up")
             return "gave up"
 
     make_cluster(node="n0")
-    finish(hopstep.submit(order, tmp_path), tmp_path, "gave up")
+    job = hopstep.submit(order, tmp_path)
+    await_line(tmp_path / "gave up")
+    finish(job, tmp_path, "gave up")
 
 
 @pytest.mark.parametrize(

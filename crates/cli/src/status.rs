@@ -34,6 +34,11 @@ pub struct Status {
 
 #[cfg(feature = "debugger")]
 impl Status {
+    /// The nodes that are gone, and did not leave by a drain.
+    pub fn lost(&self) -> impl Iterator<Item = &str> {
+        self.nodes.iter().filter(|it| it.state != "up" && !it.left).map(|it| &*it.name)
+    }
+
     /// Whether it has a leader, and as many live nodes as have answered.
     pub fn is_well(&self, answered: usize) -> bool {
         self.leader.is_some() && self.nodes.iter().filter(|it| it.state == "up").count() == answered

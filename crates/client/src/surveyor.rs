@@ -273,16 +273,16 @@ pub trait Surveyor {
                 (Question::BarAbsent(whose.clone(), absent), Vec::from_iter(answered.clone()));
             self.survey(Survey { question, asks_nodes: false, clients, within: ANSWER_WITHIN })?;
         }
-        let ended = responses.iter().flat_map(|it| match &it.answer {
-            Some(Answer::Jobs(jobs)) => &jobs[..],
+        let found = responses.iter().flat_map(|it| match &it.answer {
+            Some(Answer::Jobs { saved, .. }) => &saved[..],
             _ => &[],
         });
-        let saved = ended.copied().filter(|job| job.client().is_none()).collect();
+        let saved = BTreeSet::from_iter(found.copied()).into_iter().collect();
         responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known, saved))?);
         sweep.may_run_on |= !silent_executors(&responses).is_empty();
         for Response { peer, name, answer } in responses {
             match answer {
-                Some(Answer::Jobs(more)) => jobs.extend(more),
+                Some(Answer::Jobs { ended, .. }) => jobs.extend(ended),
                 Some(Answer::Ended(_)) => sweep.had_tasks = true,
                 Some(Answer::Forbidden(user)) => sweep.forbidden = Some(user.into()),
                 Some(_) => {}

@@ -92,5 +92,10 @@ pub fn each_argument(pickle: &[u8], given: &[String], width: usize) -> Vec<(Opti
 
 /// `arguments`, with these texts in place of the first so many refs.
 pub fn arguments_given(pickle: &[u8], given: &[String], width: usize) -> String {
-    show::text(pickle, width, |text, root| text.call(root, given))
+    let mut is_call = false;
+    let text = show::text(pickle, width, |text, root| {
+        is_call = text.is_call(root);
+        text.call(root, given)
+    });
+    if is_call && text.ends_with(show::ELLIPSIS) { show::shortened_call(pickle, given, width) } else { text }
 }

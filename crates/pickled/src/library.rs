@@ -1,5 +1,7 @@
 //! The types whose contents may be shown, as their own `repr` hides nothing.
 
+use num_bigint::{BigInt, BigUint};
+
 use crate::value::{Graph, Id, Kind, Object, Value};
 
 /// A date or a time: its text up to the zone, and that.
@@ -47,8 +49,8 @@ pub fn shown(graph: &Graph, object: &Object) -> Option<String> {
             match graph.str(*graph.items(dtype.args, Kind::Tuple)?.first()?)? {
                 b"f8" => format!("{:?}", f64::from_le_bytes(bytes.try_into().ok()?)),
                 b"f4" => format!("{:?}", f32::from_le_bytes(bytes.try_into().ok()?)),
-                b"i8" => i64::from_le_bytes(bytes.try_into().ok()?).to_string(),
-                b"i4" => i32::from_le_bytes(bytes.try_into().ok()?).to_string(),
+                [b'i', _] if bytes.len() <= 8 => BigInt::from_signed_bytes_le(bytes).to_string(),
+                [b'u', _] if bytes.len() <= 8 => BigUint::from_bytes_le(bytes).to_string(),
                 b"b1" => (if bytes == [0] { "False" } else { "True" }).into(),
                 _ => "<numpy scalar>".into(),
             }

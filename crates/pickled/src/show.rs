@@ -3,6 +3,8 @@
 //! No `repr` has run, and a pickle holds what one would hide. So it shows built-in data and the types in `library`,
 //! and only the type of anything else (journal/820).
 
+use num_bigint::BigInt;
+
 use crate::library;
 use crate::read::read_within;
 use crate::value::{Graph, Id, Kind, Object, Value};
@@ -10,8 +12,10 @@ use crate::value::{Graph, Id, Kind, Object, Value};
 /// A pickle of more opcodes is shown as its size, as nodes do this on the thread that serves tasks.
 const MAX_SHOWN_STEPS: usize = 1 << 16;
 const MAX_SHOWN_DEPTH: usize = 12;
+const MAX_SHOWN_INT_BYTES: usize = 256;
 const MAX_ARGUMENTS: usize = 64;
-const ELLIPSIS: &str = "...";
+const LEAST_ARGUMENT_WIDTH: usize = 16;
+pub const ELLIPSIS: &str = "...";
 
 /// Every method gives `None` once the width is used up, which ends the whole walk.
 pub struct Text<'a> {
@@ -56,6 +60,20 @@ pub fn each_argument(pickle: &[u8], given: &[String], width: usize) -> Vec<(Opti
     positional.chain(named).take(MAX_ARGUMENTS).collect()
 }
 
+/// For a call that does not fit in `width`. The longest arguments are cut first, so that none hides the later ones.
+pub fn shortened_call(pickle: &[u8], given: &[String], width: usize) -> String {
+    let each = each_argument(pickle, given, width).into_iter();
+    let each = Vec::from_iter(each.map(|(name, text)| name.map_or_else(String::new, |it| it + "=") + &text));
+    let joined = |most| Vec::from_iter(each.iter().map(|it| cut(it, most))).join(", ");
+    let widths = Vec::from_iter(LEAST_ARGUMENT_WIDTH..=width);
+    let fitting = widths.partition_point(|most| joined(*most).chars().count() <= width);
+    cut(&joined(LEAST_ARGUMENT_WIDTH + fitting.saturating_sub(1)), width)
+}
+
+fn cut(text: &str, width: usize) -> String {
+    written(&Graph::default(), width, |it| it.put(text))
+}
+
 /// Its arguments, its keywords and their values in turn, and the places of its refs.
 fn parts_of_call<'a>(graph: &'a Graph, id: Id) -> Option<[&'a [Id]; 3]> {
     let [args, kwargs, deps] = *graph.items(id, Kind::Tuple)? else { return None };
@@ -77,6 +95,10 @@ pub fn written(graph: &Graph, width: usize, show: impl FnOnce(&mut Text) -> Opti
 }
 
 impl<'a> Text<'a> {
+    pub fn is_call(&self, id: Id) -> bool {
+        parts_of_call(self.graph, id).is_some()
+    }
+
     /// `given` has the text of the first so many refs' values.
     pub fn call(&mut self, id: Id, given: &[String]) -> Option<()> {
         match parts_of_call(self.graph, id) {
@@ -115,6 +137,9 @@ impl<'a> Text<'a> {
             Value::None => self.put("None"),
             Value::Bool(value) => self.put(if *value { "True" } else { "False" }),
             Value::Int(value) => self.put(&value.to_string()),
+            Value::BigInt(bytes) if bytes.len() <= MAX_SHOWN_INT_BYTES => {
+                self.put(&BigInt::from_signed_bytes_le(bytes).to_string())
+            }
             Value::BigInt(bytes) => self.put(&format!("<int of {} bytes>", bytes.len())),
             Value::Float(value) => self.put(&format!("{value:?}").to_lowercase()),
             Value::Str(text) => self.between("'", "'", |it| it.escaped(text, Some('\''))),
@@ -198,7 +223,8 @@ impl<'a> Text<'a> {
             '\'' | '"' if Some(c) != quote => self.put_chars([c]),
             '\t' | '\n' | '\r' => self.put_chars(c.escape_debug()),
             _ if c.is_control() => self.put(&format!("\\x{:02x}", u32::from(c))),
-            _ => self.put_chars(c.escape_debug()),
+            // A combining mark is escaped only at the start of a text.
+            _ => self.put_chars(String::from_iter(['a', c]).escape_debug().skip(1)),
         })
     }
 

@@ -201,3 +201,19 @@ fn any_run_of_opcodes_is_harmless() {
         assert_harmless(&[b"\x80\x05]\x94", &body[..], b"."].concat(), width);
     });
 }
+
+#[test]
+fn combining_marks_and_large_numbers_stay_as_they_are() {
+    let large = "-295232799039604140847618609643520000000";
+    let words = [large, "'हिन्दी'", "'ที่'", "'Zu\u{308}rich'"];
+    for (word, pickle) in words.iter().zip(pickles(5, &words)) {
+        assert_eq!(summary(&pickle, 80), *word);
+    }
+}
+
+#[test]
+fn a_long_argument_hides_no_later_one() {
+    let calls = pickles(5, &["((list(range(200)), 0.2), {'lane': 'A7'}, ())", "(tuple(range(200)), {}, ())"]);
+    assert_eq!(arguments(&calls[0], 40), "[0, 1, 2, 3, 4, 5, 6,..., 0.2, lane='A7'");
+    assert_eq!(arguments(&calls[1], 20), "0, 1, 2, 3, 4, 5,...");
+}

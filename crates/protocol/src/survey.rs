@@ -53,7 +53,7 @@ pub enum Question {
     /// As `CancelResult` and `CancelTasks`, for every job of theirs. With the clients of theirs that are known.
     /// The first also has the id that the order will be stored under.
     CancelResultsOf(Whose, Vec<PeerId>, u64),
-    /// With the saved jobs that the first has ended, whose tasks no bar on a client covers.
+    /// With the saved jobs that the first has found. A later one keeps its result, and so its tasks.
     CancelTasksOf(Whose, Vec<PeerId>, Vec<JobId>),
     /// To the asker's gateway alone, which answers once the voters have stored it as a `CancelOrder`.
     StoreCancel {
@@ -149,7 +149,12 @@ pub enum Answer {
     Count(u64),
     /// A cancel has found something of the job. Tasks of it were at these peers.
     Ended(Vec<PeerId>),
-    Jobs(Vec<JobId>),
+    Jobs {
+        /// Their results are now that they were cancelled.
+        ended: Vec<JobId>,
+        /// All the saved ones that have tasks here, also those that had a result.
+        saved: Vec<JobId>,
+    },
     Clients(Vec<PeerId>),
     Refs(Vec<ObjectId>),
     Values(Vec<(ObjectId, Outcome)>),

@@ -15,6 +15,7 @@ pub struct Usage {
     pub slots: u32,
     pub workers: u32,
     pub paused: u64,
+    pub is_draining: bool,
     /// Tasks launched here for which no node has room.
     pub unsent: u64,
     pub memory: Option<Memory>,

@@ -117,6 +117,9 @@ pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Wai
         }
     }
     rt.requests.open.entry(key).and_modify(|request| request.objects = objects);
+    if rt.saved.delays.has_request(key) {
+        delays::count_pending(rt, key);
+    }
     if keeps_order {
         agent::request_waits(rt, key);
     }
@@ -142,6 +145,9 @@ pub fn wait_again(rt: &mut Runtime<impl Host>, id: ObjectId) {
 pub fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
     if let Some(Goal::Ready { ready, .. }) = rt.requests.open.get_mut(&key).map(|request| &mut request.goal) {
         *ready += 1;
+    }
+    if rt.saved.delays.has_request(key) {
+        delays::note_advance(rt, key);
     }
     try_finish(rt, key);
 }

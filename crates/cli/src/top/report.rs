@@ -56,6 +56,7 @@ pub struct NodeRow {
     /// Its peer id, which is new whenever its totals start again.
     pub life: String,
     pub answered: bool,
+    pub draining: bool,
     pub slots: u32,
     pub workers: u32,
     #[serde(flatten)]
@@ -227,6 +228,7 @@ impl NodeRow {
             name,
             life: String::new(),
             answered: true,
+            draining: usage.is_draining,
             slots: usage.slots,
             workers: usage.workers,
             counts: activity.into(),

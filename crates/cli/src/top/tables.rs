@@ -82,7 +82,11 @@ pub fn all(Report { nodes, clients, functions, .. }: &Report) -> [Table; 3] {
         let memory = row.memory_used.zip(row.memory_total);
         let memory =
             memory.map_or("-".into(), |(used, all)| format!("{} of {}", ByteSize(used), ByteSize(all)));
-        let slots = if row.answered { row.slots.to_string() } else { "silent".into() };
+        let slots = match row.answered {
+            true if row.draining => "draining".into(),
+            true => row.slots.to_string(),
+            false => "silent".into(),
+        };
         [vec![row.name.clone(), slots], cells(&row.counts), vec![row.workers.to_string(), memory]].concat()
     });
     [

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use axum::extract::{self, State};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{AGE, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::{Router, middleware};
@@ -80,7 +80,9 @@ fn as_json(status: StatusCode, text: String) -> Response {
 }
 
 async fn cluster_view(State(site): State<Site>) -> Response {
-    as_json(StatusCode::OK, site.overview.borrow().json.clone())
+    let overview = site.overview.borrow();
+    let age = overview.taken_at.map_or(0, |at| at.elapsed().as_secs());
+    ([(AGE, age)], as_json(StatusCode::OK, overview.json.clone())).into_response()
 }
 
 async fn chart(State(site): State<Site>, extract::Path(name): extract::Path<String>) -> Response {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hopstep_client::Tool;
 use hopstep_protocol::printable;
 use serde_json::json;
@@ -24,6 +24,7 @@ pub const HISTORY: Duration = Duration::from_secs(1800);
 #[derive(Default)]
 pub struct Overview {
     pub json: String,
+    pub taken_at: Option<Instant>,
     /// Oldest first.
     pub history: VecDeque<(Instant, Sample)>,
 }
@@ -75,6 +76,8 @@ impl Sampler {
     fn sample(&mut self, cluster: &Path, overview: &watch::Sender<Overview>) -> Result<()> {
         let report = Report::gather(&mut self.tool, ANSWER_WITHIN)?;
         let answered = report.nodes.iter().filter(|node| node.answered).count();
+        // As when this process has been suspended, and the cluster has given it up.
+        ensure!(answered > 0, "no node answers, so this view is connecting again");
         if std::mem::replace(&mut self.answered, answered) != answered
             || !self.status.1.is_well(answered)
             || self.status.0.elapsed() > STATUS_EVERY
@@ -96,7 +99,7 @@ impl Sampler {
         let sample = Sample { counts: sum, errors, p50_ms: millis(0.5), p99_ms: millis(0.99) };
         let json = json!({"top": report, "status": self.status.1}).to_string();
         overview.send_modify(|it| {
-            it.json = json;
+            (it.json, it.taken_at) = (json, Some(Instant::now()));
             it.history.retain(|(at, _)| at.elapsed() < HISTORY);
             it.history.push_back((Instant::now(), sample));
         });

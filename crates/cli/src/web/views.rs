@@ -1,16 +1,19 @@
 //! What a page asks the cluster, once, as it opens. The answers are the commands' own JSON.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use hopstep_client::Tool;
 use hopstep_protocol::Filter;
 use hopstep_protocol::logs::Wanted;
 use hopstep_protocol::saved::{JobState, Search};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::{actors, block_on, failures, logs, saved, stack};
+use crate::top::Report;
+use crate::{actors, block_on, failures, logs, saved, stack, status};
 
+const SILENT_AFTER: Duration = Duration::from_secs(2);
 const MAX_LINES: usize = 5000;
 const MAX_SAVED_JOBS: usize = 200;
 
@@ -19,6 +22,13 @@ pub fn ask(cluster: &Path, view: &str, subject: &str) -> Result<Value> {
     // The subject of a search is its terms, in JSON.
     let filter = || serde_json::from_str::<Filter>(subject);
     Ok(match (view, subject) {
+        ("absent", "all") => {
+            let status = block_on(status::read(cluster))?;
+            let usage = Report::gather(&mut tool()?, SILENT_AFTER)?;
+            let silent = Vec::from_iter(usage.nodes.iter().filter(|it| !it.answered).map(|it| &it.name));
+            let paused: u64 = usage.nodes.iter().map(|it| it.paused).sum();
+            json!({"lost": Vec::from_iter(status.lost()), "silent": silent, "paused": paused})
+        }
         ("failures", "all") => failures::as_json(&mut tool()?, Filter::default())?,
         ("jobs", "running" | "finished") => {
             hopstep_terminal::jobs_as_json(cluster, &Filter::default(), subject == "finished")?

@@ -452,6 +452,12 @@ impl ForkServers {
 
     /// Every worker that was started gets one `Exited`. The task is woken when a server has more.
     pub fn read_news(&mut self, context: &mut Context) -> Vec<News> {
+        if self.keys.have_mounts_changed(context) {
+            for server in self.all.iter_mut().filter(|it| it.environment.is_keyless) {
+                server.is_outdated = true;
+                self.news.extend(server.workers.keys().copied().map(News::Cold));
+            }
+        }
         let mut index = 0;
         while index < self.all.len() {
             match self.read_server(index, context) {

@@ -140,11 +140,9 @@ impl Failures {
         now: Duration,
     ) -> survey::Failures {
         let listed = self.groups.iter().filter(|((.., is_passed_on), _)| !is_passed_on);
-        let count: usize = listed.clone().map(|(_, group)| group.kept.len()).sum();
-        let groups = listed.filter(|((user, ..), _)| permits(asker, user));
-        let mut visible: Vec<_> = groups.flat_map(|(_, group)| group.kept.iter().rev().enumerate()).collect();
-        let hidden = count - visible.len();
-        visible.retain(|(_, Kept { row, .. })| filter.keeps_task(row.job, row.task, &row.labels));
+        let all = listed.flat_map(|(_, group)| group.kept.iter().rev().enumerate());
+        let found = all.filter(|(_, Kept { row, .. })| filter.keeps_task(row.job, row.task, &row.labels));
+        let (mut visible, hidden): (Vec<_>, Vec<_>) = found.partition(|(_, it)| permits(asker, &it.row.user));
         visible.sort_by_key(|(rank, kept)| (*rank, now - kept.at));
         let fitting = visible.iter().take_while(|(_, Kept { row, .. })| {
             let size = ROW_BYTES
@@ -157,7 +155,7 @@ impl Failures {
         });
         let rows: Vec<_> = fitting.map(|(_, kept)| kept.row(now)).collect();
         let omitted = visible.len() - rows.len();
-        survey::Failures { rows, omitted: omitted as u64, hidden: hidden as u64 }
+        survey::Failures { rows, omitted: omitted as u64, hidden: hidden.len() as u64 }
     }
 
     pub fn row(&self, asker: &Identity, task: TaskId, now: Duration) -> Answer {

@@ -11,6 +11,7 @@ use hopstep_protocol::{ObjectId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 use crate::objects::Waiter;
+use crate::requests::{Goal, Request};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor, owner};
 
@@ -31,7 +32,10 @@ pub struct Delays {
 
 struct Stop {
     by: Ticket,
-    count: u32,
+    /// How many more of its objects it needs, and how many are delayed.
+    lacking: u32,
+    delayed: u32,
+    is_still: bool,
     since: Duration,
     /// To its timeout, once that comes due.
     owed: Duration,
@@ -115,30 +119,62 @@ fn count_task(rt: &mut Runtime<impl Host>, task: TaskId, is_new: bool) {
 }
 
 fn count_request(rt: &mut Runtime<impl Host>, key: u64, is_new: bool) {
-    let now = rt.now;
-    if let Some(request) = rt.requests.get(&key).filter(|_| is_new) {
-        let stop = Stop { by: request.by, count: 0, since: now, owed: Duration::ZERO };
-        rt.saved.delays.requests.entry(key).or_insert(stop);
+    if let Some(request) = rt.requests.get(&key).filter(|_| is_new && !rt.saved.delays.has_request(key)) {
+        let stop = Stop {
+            by: request.by,
+            lacking: 0,
+            delayed: 0,
+            is_still: false,
+            since: rt.now,
+            owed: Duration::ZERO,
+        };
+        rt.saved.delays.requests.insert(key, stop);
+        count_pending(rt, key);
     }
     let Some(stop) = rt.saved.delays.requests.get_mut(&key) else { return };
-    stop.note_time(now);
-    stop.count = stop.count.saturating_add_signed(if is_new { 1 } else { -1 });
-    if stop.count == u32::from(is_new) {
-        let by = stop.by;
-        executor::count_joiner(rt, by, is_new);
+    stop.delayed = stop.delayed.saturating_add_signed(if is_new { 1 } else { -1 });
+    settle_request(rt, key);
+}
+
+/// Once the request has all its objects.
+#[cold]
+pub fn count_pending(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(Request { objects, goal, .. }) = rt.requests.get(&key) else { return };
+    let pending = objects.iter().filter(|id| rt.objects.is_pending(**id)).count() as u32;
+    let spare = match goal {
+        Goal::Ready { count, .. } => (objects.len() as u32).saturating_sub(*count),
+        Goal::Values { .. } => 0,
+    };
+    rt.saved.delays.requests.entry(key).and_modify(|it| it.lacking = pending.saturating_sub(spare));
+    settle_request(rt, key);
+}
+
+#[cold]
+pub fn note_advance(rt: &mut Runtime<impl Host>, key: u64) {
+    rt.saved.delays.requests.entry(key).and_modify(|it| it.lacking = it.lacking.saturating_sub(1));
+    settle_request(rt, key);
+}
+
+/// It stands still only while it would have ended but for joins.
+fn settle_request(rt: &mut Runtime<impl Host>, key: u64) {
+    let Some(stop) = rt.saved.delays.requests.get_mut(&key) else { return };
+    stop.note_time(rt.now);
+    let (by, is_still) = (stop.by, stop.delayed >= stop.lacking.max(1));
+    if std::mem::replace(&mut stop.is_still, is_still) != is_still {
+        executor::count_joiner(rt, by, is_still);
     }
 }
 
 impl Stop {
     fn note_time(&mut self, now: Duration) {
         let since = std::mem::replace(&mut self.since, now);
-        self.owed += if self.count > 0 { now - since } else { Duration::ZERO };
+        self.owed += if self.is_still { now - since } else { Duration::ZERO };
     }
 }
 
 #[cold]
 pub fn forget_request(rt: &mut Runtime<impl Host>, key: u64) {
-    if let Some(stop) = rt.saved.delays.requests.remove(&key).filter(|it| it.count > 0) {
+    if let Some(stop) = rt.saved.delays.requests.remove(&key).filter(|it| it.is_still) {
         executor::count_joiner(rt, stop.by, false);
     }
 }
@@ -147,7 +183,7 @@ pub fn forget_request(rt: &mut Runtime<impl Host>, key: u64) {
 pub fn extends_timeout(rt: &mut Runtime<impl Host>, key: u64) -> bool {
     let Some(stop) = rt.saved.delays.requests.get_mut(&key) else { return false };
     stop.note_time(rt.now);
-    let least = if stop.count > 0 { LOOK_AGAIN } else { Duration::ZERO };
+    let least = if stop.is_still { LOOK_AGAIN } else { Duration::ZERO };
     let more = std::mem::take(&mut stop.owed).max(least);
     if !more.is_zero() {
         rt.timers.set(Alarm::Request(key), rt.now + more);

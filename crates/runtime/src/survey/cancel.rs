@@ -31,8 +31,6 @@ pub struct CancelledJobs {
     tenants: Vec<Bar>,
     /// Saved jobs that were taken over under a bar, and when. It may end them before the order comes again.
     uncounted: Vec<(JobId, Tenant, Duration)>,
-    /// The saved jobs that were here as each order fixed results. A later one keeps its result, and so its tasks.
-    present: Vec<(Whose, BTreeSet<JobId>)>,
     /// In a client: the orders that it has obeyed, and has yet to be shown as stored.
     obeyed: BTreeSet<u64>,
 }
@@ -206,9 +204,8 @@ pub(super) fn cancel_results_of(
     let mut jobs = rt.cancelled_jobs.take_uncounted(asker, &whose, rt.now);
     let running = rt.executor.listed().map(|(_, ticket)| &rt.executor[&ticket].spec);
     let theirs = running.chain(&specs).filter(|spec| is_theirs(&whose, spec));
-    let present = theirs.map(|spec| spec.job).filter(|job| job.client().is_none()).collect();
-    rt.cancelled_jobs.present.retain(|(other, _)| *other != whose);
-    rt.cancelled_jobs.present.push((whose.clone(), present));
+    let found = theirs.map(|spec| spec.job).chain(jobs.iter().copied());
+    let saved = BTreeSet::from_iter(found.filter(|job| job.client().is_none())).into_iter().collect();
     // A loop that was blocked by its own flood would otherwise start the next at once.
     bar(rt, asker, whose, clients);
     for (task, job) in specs.iter().map(|spec| (spec.call.task, spec.job)) {
@@ -221,7 +218,7 @@ pub(super) fn cancel_results_of(
             cancel_result(rt, asker, job);
         }
     }
-    Answer::Jobs(jobs.into_iter().collect())
+    Answer::Jobs { ended: jobs.into_iter().collect(), saved }
 }
 
 pub(super) fn cancel_tasks_of(
@@ -232,8 +229,7 @@ pub(super) fn cancel_tasks_of(
     saved: Vec<JobId>,
 ) -> Answer {
     saved.iter().for_each(|job| bar_job(rt, asker, *job, REFUSES_LAUNCHES_FOR));
-    let present = rt.cancelled_jobs.present.extract_if(.., |(other, _)| *other == whose);
-    let doomed = BTreeSet::from_iter(present.flat_map(|(_, jobs)| jobs).chain(saved));
+    let doomed = BTreeSet::from_iter(saved);
     let is_doomed = |job: JobId| job.client().is_some() || doomed.contains(&job);
     // Before the tasks go, which name their clients. It binds only those whom the asker may cancel.
     bar(rt, asker, whose.clone(), clients);

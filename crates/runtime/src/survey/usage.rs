@@ -248,6 +248,7 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         slots: rt.slots,
         workers: stats.workers as u32,
         paused: stats.tasks_paused,
+        is_draining: rt.peers.live.get(&rt.me).is_some_and(|it| it.is_draining),
         unsent: rt.owner.unsent() as u64,
         memory: rt.tally.memory,
         stall: rt.tally.stalls.iter().find(|it| rt.now < it.0 + WINDOW).map(|it| it.1).unwrap_or_default(),

@@ -69,13 +69,13 @@ function nodeTable(nodes, leader) {
 }
 
 async function clusterView(chosen) {
-  const { top, status } = await ask("cluster");
+  const { top, status, asOf } = await ask("cluster");
   const loads = new Map(top.nodes.map((node) => [node.name, node]));
-  const nodes = status.nodes.map((node) => ({ ...node, ...loads.get(node.name) }));
+  const nodes = status.nodes.map((node) => ({ ...node, ...loads.get(node.name), draining: node.draining || loads.get(node.name)?.draining }));
   const rank = (it) => (it.left ? -1 : trouble(it) ? 1e9 : it.running + it.queued);
   const sum = (field) => count(top.nodes.reduce((total, node) => total + node[field], 0));
   const up = nodes.filter((node) => node.answered).length;
-  return [
+  const content = [
     tag("h1", `${up} of ${nodes.length} nodes up, ${sum("slots")} slots, ${sum("per_second")} tasks a second`),
     !status.leader && tag("p.problem", "The voters have no leader: tasks run on, but saved jobs and joins wait."),
     status.saving_waits && tag("p.problem", `Tasks and debugging work, but ${status.saving_waits.notice}`),
@@ -109,4 +109,5 @@ async function clusterView(chosen) {
     tag("h2", "Nodes"),
     nodeTable(nodes.toSorted((a, b) => rank(b) - rank(a)), status.leader),
   ];
+  return Object.assign(content, { asOf });
 }

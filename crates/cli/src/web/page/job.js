@@ -73,17 +73,18 @@ function tree(all, chosen, choose) {
   return [tag("p", search, legend), element];
 }
 
-async function stackOf(id) {
+// A job's id can give all its tasks' stacks.
+async function stackOf(id, isWholeJob = false) {
   const answer = await ask("stack", id);
   const frame = (it) => [tag("span.faint", `File "${it.file}", line ${it.line}, in ${it.function}\n`), it.source && `    ${it.source}\n`];
   const text = (frames) => frames.toReversed().map(frame);
-  const row = answer.tasks.find((it) => it.task_id === id);
-  const stacks = row && [
-    tag("p.faint", `On ${row.node}, pid ${row.pid}, for ${span(row.running_seconds)}, in `, link(["job", row.job_id, id], "its job")),
+  const rows = answer.tasks.filter((it) => isWholeJob || it.task_id === id).slice(0, MAX_ROWS);
+  const stack = (row) => [
+    tag("p.faint", `${row.function} on ${row.node}, pid ${row.pid}, for ${span(row.running_seconds)}, in `, link(["job", row.job_id, row.task_id], "its job")),
     tag("pre", row.error ?? text(row.frames)),
     row.threads.map((it) => [tag("h3", "Another thread"), tag("pre", text(it.frames))]),
   ];
-  return { row, shown: [stacks ?? tag("p.faint", "It is not running."), gaps(answer)] };
+  return { row: rows[0], shown: [rows.length ? rows.map(stack) : tag("p.faint", "It is not running."), gaps(answer)] };
 }
 
 async function logsOf(subject, view = "logs") {
@@ -112,14 +113,17 @@ async function jobView(id, taskId = id) {
   try {
     answer = await ask("tasks", id);
   } catch (error) {
-    return [tag("h1", `Job ${id}`), tag("p.problem", error.message), tag("h2", "Logs"), part(logsOf(id))];
+    // The id may be a child's, or that of a job which has failed, was saved, or has a silent client.
+    const stacks = stackOf(id, true).then((it) => it.shown);
+    return [tag("h1", `Task or job ${id}`), tag("p.faint", `It has no tree of tasks: ${error.message}`), tag("h2", "Stacks"), part(stacks, "p.faint"), matches([taskId])];
   }
   const tasks = answer.tasks.map((it) => {
     const from = it.started ?? answer.time - it.age_seconds;
     return { ...it, came: from - (it.queued_seconds ?? 0), from, to: it.ended ?? answer.time };
   });
-  const chosen = tasks.findLast((it) => it.task_id === taskId) ?? tasks[0];
-  const below = tag("div", details(chosen));
+  const chosen = tasks.findLast((it) => it.task_id === taskId) ?? (taskId === id ? tasks[0] : undefined);
+  const gone = [tag("p.problem", `Task ${taskId} is not in this tree: it has ended, and was not recorded.`), matches([taskId])];
+  const below = tag("div", chosen ? details(chosen) : gone);
   const nodes = new Set(tasks.map((it) => it.node).filter(Boolean));
   return [
     tag("h1", `${tasks[0].function}: job ${id}`),

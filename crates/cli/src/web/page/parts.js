@@ -11,7 +11,7 @@ async function ask(...path) {
   if (response.status === 403) throw new Error(await response.text());
   const answer = await response.json();
   if (answer.error) throw new Error(answer.error);
-  return answer;
+  return Object.assign(answer, { asOf: Date.now() - 1000 * response.headers.get("Age") });
 }
 
 // `name` may end with classes, as in "p.faint".
@@ -38,7 +38,9 @@ function part(content, errorTag = "p.problem") {
 
 // `columns` maps each heading to the function that makes its cell.
 function table(rows, columns) {
-  const line = (row) => tag("tr", Object.values(columns).map((cell) => tag("td", cell(row))));
+  // A cell is cut at the column's width.
+  const whole = (cell) => Object.assign(cell, cell.textContent.length > 40 && { title: cell.textContent });
+  const line = (row) => tag("tr", Object.values(columns).map((cell) => whole(tag("td", cell(row)))));
   const headings = tag("tr", Object.keys(columns).map((it) => tag("th", it)));
   if (!rows.length) return tag("p.faint", "None.");
   return [
@@ -67,7 +69,8 @@ function span(seconds) {
 }
 
 function clock(seconds) {
-  return new Date(seconds * 1000).toLocaleTimeString("en-GB");
+  const time = new Date(seconds * 1000);
+  return time.toDateString() === new Date().toDateString() ? time.toLocaleTimeString("en-GB") : time.toLocaleString("sv");
 }
 
 function call(task) {

@@ -8,6 +8,14 @@ function termsOf(text) {
 }
 
 function searchView(...terms) {
+  return [
+    tag("h1", "Search: ", terms.map((it) => tag("bdi.label", visible(it)))),
+    tag("p.faint", "Each term is KEY=VALUE, a label's whole value, or the start of an id. All must hold."),
+    matches(terms),
+  ];
+}
+
+function matches(terms) {
   const subject = JSON.stringify(terms);
   const jobs = async (view, columns) => {
     const answer = await ask(view, subject);
@@ -15,12 +23,9 @@ function searchView(...terms) {
   };
   const failures = async () => {
     const answer = await ask("failed", subject);
-    const columns = { ...JOB_COLUMNS, When: (it) => clock(it.time), Error: (it) => it.error };
-    return [table(answer.failures, columns), gaps(answer)];
+    return [answer.failures.length ? failureGroups(answer.failures) : tag("p.faint", "None."), gaps(answer)];
   };
   return [
-    tag("h1", "Search: ", terms.map((it) => tag("bdi.label", visible(it)))),
-    tag("p.faint", "Each term is KEY=VALUE, a label's whole value, or the start of an id. All must hold."),
     tag("h2", "Running"),
     part(jobs("running", RUNNING_COLUMNS)),
     tag("h2", "Recorded"),

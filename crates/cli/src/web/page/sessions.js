@@ -20,5 +20,6 @@ function sessionPart(session) {
 async function sessionsView() {
   const { sessions } = await ask("sessions", "all");
   const busiestFirst = sessions.toSorted((a, b) => b.paused.length - a.paused.length);
-  return [tag("h1", "Debugging sessions"), sessions.length ? busiestFirst.map(sessionPart) : tag("p.faint", "Nobody is debugging.")];
+  const nobody = ({ paused }) => (paused ? tag("p.problem", `No debugger is connected, but one that has gone still has ${count(paused)} paused. Its tasks resume by themselves within 15 s.`) : tag("p.faint", "Nobody is debugging."));
+  return [tag("h1", "Debugging sessions"), sessions.length ? busiestFirst.map(sessionPart) : part(absentNodes.then(nobody))];
 }
