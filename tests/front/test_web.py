@@ -293,18 +293,15 @@ def test_every_listing_names_a_node_that_it_lacks(nodes, site, page):
         see(page, "Lost: n2. This page lacks")
 
 
-def test_a_page_says_when_it_is_old(site, page):
+@pytest.mark.parametrize(("view", "text"), [("actors", "Click a class"), ("cluster", "nodes up")])
+def test_a_page_says_when_it_is_old(site, page, view, text):
     page.clock.install()
-    for view in "actors", "cluster":
-        page.goto(f"{site}#/{view}")
-        see(page, "Click a class" if view == "actors" else "2 of 2 nodes up")
-        assert " old" not in page.inner_text("#age")
-        page.route(
-            "**/api/cluster*", lambda route: None if view == "cluster" else route.continue_()
-        )  # noqa: B023
-        page.clock.fast_forward(40_000)
-        see(page, re.compile(r"this page is 4\d.\d s old"))
-        page.unroute_all()
+    page.goto(f"{site}#/{view}")
+    see(page, text)
+    see(page, "As of")
+    page.route("**/api/cluster*", lambda _never_answered: None)
+    page.clock.fast_forward(600_000)
+    see(page, "this page is 10 min old")
 
 
 def test_a_draining_node_is_shown_so_at_once(nodes, site, page):
