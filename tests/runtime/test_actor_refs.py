@@ -262,6 +262,8 @@ def test_a_returned_call_is_sent_again_if_its_task_and_its_actor_shared_a_node(
     desk = Ledger.options(node="n1", max_restarts=1, max_task_retries=1).remote()
     booking = get(order.remote())
     eventually((tmp_path / "began").exists, PATIENCE)
+    # Its answer follows what n1 has sent to n0.
+    get(hopstep.remote(node="n1")(lambda: get(hopstep.remote(node="n0")(abs).remote(0))).remote())
     cluster.kill("n1")
     (tmp_path / "go").touch()
     assert get(booking, timeout=PATIENCE) is None

@@ -42,11 +42,17 @@ def await_report(cluster, capfd, folder, words):
     assert words in "".join(printed)
 
 
+@hopstep.remote(node="n1", num_cpus=0)
+def settle():
+    """Its node picks a standby 5 ms after a parent's end. These calls follow what it then says."""
+    time.sleep(0.05)
+    for name in hopstep.nodes() * 2:
+        result(hopstep.remote(node=name, num_cpus=0)(abs).remote(0))
+
+
 def lose(cluster, folder, *names):
     assert until((folder / "began").exists)
-    # No event shows that a standby has the child, which it gets 5 ms after the parent's end.
-    for name in hopstep.nodes():
-        result(hopstep.remote(node=name, num_cpus=0)(lambda: time.sleep(0.05)).remote())
+    result(settle.remote())
     cluster.kill(*names)
     eventually(lambda: not set(names) & set(hopstep.nodes()), PATIENCE, "the eviction")
 

@@ -149,7 +149,9 @@ pub fn cover(rt: &mut Runtime<impl Host>, mut tasks: Vec<TaskId>, above: Option<
 /// For a call whose actor runs here, and whose ref has been returned. Gives the standby.
 pub fn cover_call(rt: &mut Runtime<impl Host>, call: TaskId) -> Option<PeerId> {
     if standby_of(rt, call).is_none() {
-        close(rt, vec![call], Some(choose(rt, None, None)?));
+        // Nothing waits for its answer, so it had better be a node to which a link is open.
+        let gateway = rt.host.route_to(PeerId(rt.owner[&call].spec.call.options.tenant.client));
+        close(rt, vec![call], Some(choose(rt, gateway, None)?));
     }
     Some(standby_of(rt, call)?.0)
 }
