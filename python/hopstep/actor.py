@@ -1,6 +1,7 @@
 """Actors: classes whose instances live in workers."""
 
 import functools
+import os
 from collections.abc import Callable
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -205,6 +206,10 @@ def _was_never_made(dead: ActorHandle) -> bool:
 
 def _find(name: tuple[str, str]) -> ActorHandle | None:
     found = _core.find_actor(name)
+    # A replay has a default namespace of its own, and sees its original's too.
+    original = os.environ.get("HOPSTEP_REPLAYED_CLIENT")
+    if not found and original and name[0] == f"{_core.client_id():016x}":
+        found = _core.find_actor((original, name[1]))
     if found and _core.is_confined():
         from hopstep._debugged._found_actors import FoundActor
 

@@ -3,6 +3,7 @@
 import pytest
 from debugging import result
 
+import hopstep
 from hopstep.debug import Session
 from support import PATIENCE, run_hopstep, run_script
 
@@ -70,3 +71,30 @@ def test_a_fix_that_could_not_take_effect_is_refused(s, failed, write_script):
     write_script(SCRIPT.replace("LIMIT = 5", "LIMIT = 6"), "fix/script.py")
     with pytest.raises(ValueError, match="only its functions' bodies"):
         s.replay(failed[1], code=folder)
+
+
+def test_a_replay_on_call_finds_its_originals_actors_and_its_own(cluster, tmp_path):
+    @hopstep.remote
+    class Rates:
+        def __init__(self, rate):
+            self.rate = rate
+
+        def read(self):
+            return self.rate
+
+    @hopstep.remote
+    def read(name):
+        return hopstep.get(hopstep.get_actor(name).read.remote())
+
+    @hopstep.remote
+    def quote(mended):
+        mended.stat()
+        _own = Rates.options(name="own").remote(2)
+        return hopstep.get(read.remote(tmp_path.name)) * hopstep.get(read.remote("own"))
+
+    _rates = Rates.options(name=tmp_path.name).remote(7)
+    hopstep.wait([ref := quote.remote(tmp_path / "mended")])
+    (tmp_path / "mended").touch()
+    run_hopstep("credentials", "issue", "ada", "--role", "oncall", cluster=cluster, cwd=tmp_path)
+    job, ada = hopstep.job(ref).id, tmp_path / "ada/cluster.json"
+    assert "returned 14" in run_hopstep("debug", "--replay", job, cluster=ada, input="").stdout

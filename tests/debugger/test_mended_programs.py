@@ -304,6 +304,15 @@ REFUSED = {
         [("= True", "= False")],
         "the fix changes desk.DRY",
     ),
+    "the script's function begins to use a setting": (
+        VAT
+        | {
+            "fees.py": "FEE = 1",
+            "main.py": "import hopstep, fees\nfees.FEE = 9" + OF_SCRIPT.format("'old'"),
+        },
+        [("'old'", "fees.FEE")],
+        "the fix uses fees.FEE",
+    ),
     "a script that a task runs": (
         {"bin/fee.py": "print(1800)", "desk.py": desk("'python bin/fee.py'")},
         [("1800", "180")],

@@ -139,7 +139,13 @@ impl Replay {
     }
 
     /// What launches it as work of this session. The client is granted its results.
-    pub fn messages(self, session: SessionRoute, edits: u64) -> impl Iterator<Item = FromWorker> {
+    pub fn messages(mut self, session: SessionRoute, edits: u64) -> impl Iterator<Item = FromWorker> {
+        // It finds its original's actors. Only that user, or one on call, is given a failed call.
+        let original = self.call.options.namer();
+        self.call.options.change_process(|it| {
+            it.env.insert("HOPSTEP_REPLAYED_CLIENT".into(), format!("{:016x}", original.0));
+            it.replay_of = Some(original.into());
+        });
         self.launch(
             Ticket::CLIENT,
             Some(Box::new(LaunchDebug { marking: Some(session), edits, ..Default::default() })),

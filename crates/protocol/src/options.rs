@@ -55,6 +55,8 @@ pub struct ProcessOptions {
     pub trace: BTreeMap<String, String>,
     /// Set for a copy or a reopened record, and all that it launches. It is never stored.
     pub confined: Option<Confinement>,
+    /// Set for a replay, and all that it launches: its original's client and user. It is never stored.
+    pub replay_of: Option<Box<(u64, SmolStr)>>,
     /// Set if `Options::node` is from a scheduling strategy.
     pub affinity: Option<Affinity>,
     /// With the inherited ones, once it is launched. `encoded_process` sends them.
@@ -192,6 +194,7 @@ static DEFAULT_PROCESS: ProcessOptions = ProcessOptions {
     actor: None,
     trace: BTreeMap::new(),
     confined: None,
+    replay_of: None,
     affinity: None,
     labels: Labels::NONE,
 };
@@ -217,8 +220,15 @@ impl Options {
         let Tenant { client, user, is_engineer, .. } = &self.tenant;
         match self.process().confined.as_ref().and_then(|it| it.namer.clone()) {
             Some((client, _)) if *is_engineer => (client, user.clone()),
-            original => original.unwrap_or_else(|| (*client, user.clone())),
+            Some(original) => original,
+            None => self.process().replay_of.as_deref().cloned().unwrap_or_else(|| (*client, user.clone())),
         }
+    }
+
+    /// The user whose actor has a name in this namespace. What a replay names in its default one is its own.
+    pub fn user_of_names_in(&self, namespace: &str) -> SmolStr {
+        let is_own = self.confined_run().is_none() && namespace == format!("{:016x}", self.tenant.client);
+        if is_own { self.tenant.user.clone() } else { self.namer().1 }
     }
 
     /// Its effects must be told from any other task's, so it shares no process. It reserves no memory.

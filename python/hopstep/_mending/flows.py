@@ -80,6 +80,7 @@ class Flows:
         self._holds = defaultdict[str, set[str]](set)
         self._aliases: dict[str, set[str]] = {}
         self._calls: list[_Call] = []
+        self._results: dict[ast.Call, tuple[set[Node], set[Node]]] = {}
         # By variable: the functions that a call of it runs.
         self._functions = defaultdict[str, list[Scope]](list)
         self._heads_of = defaultdict[str, list[Statement]](list)
@@ -262,7 +263,7 @@ class Flows:
         while stack:
             it, found = stack.pop(), None
             if isinstance(it, ast.Call):
-                found = self._call(statement, it)
+                found = self._results[it] = self._results.get(it) or self._call(statement, it)
             elif isinstance(it, ast.Lambda):
                 inside = set.union(*self._sources(statement, it.body))
                 found = {each for each in inside if _is_local_value(each)}, inside

@@ -162,7 +162,8 @@ class Program:
 
         named = {it for it in self._texts if is_named(it.rpartition(".")[2])}
         script = [it for it in self._all if it.scope.module == MAIN]
-        used = set[str]().union(*(self._flows.mentions[it] for it in script if it in self._edited))
+        parts = [(it.scope, part) for it in script if it in self._edited for part in it.parts]
+        used = set[str]().union(*(self._flows.variables_in(*it) for it in parts))
         for it in script:
             if isinstance(it.node, ast.Import | ast.ImportFrom):
                 name, source = bound_by(it.node.names[0])

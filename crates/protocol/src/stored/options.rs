@@ -89,6 +89,7 @@ impl Stored for live::ProcessOptions {
             trace: _,
             labels: _,
             confined: _,
+            replay_of: _,
             affinity: _,
         } = self.clone();
         ProcessOptions { shared, memory, max_calls, env }

@@ -263,10 +263,13 @@ pub(super) fn find(
 ) {
     let search = rt.next_serial();
     let attempt = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
-    let user = attempt.map_or(rt.user.clone(), |it| it.spec.call.options.namer().1.to_string());
+    let user_of = |name: &Name| {
+        attempt
+            .map_or(rt.user.clone(), |it| it.spec.call.options.user_of_names_in(&name.namespace).to_string())
+    };
     let is_detached = |call: &&Call| call.options.life().is_some_and(|life| life.is_detached);
     let question = match sought {
-        Sought::Named(name) => Some(ActorMessage::Find(Name { user, ..name }, search)),
+        Sought::Named(name) => Some(ActorMessage::Find(Name { user: user_of(&name), ..name }, search)),
         Sought::Detached(actor) => Some(ActorMessage::Seek(actor, search)),
         // A detached one's owner may change.
         Sought::Own => {

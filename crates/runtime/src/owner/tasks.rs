@@ -254,6 +254,9 @@ pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
     {
         options.confine(confined.clone());
     }
+    if let Some(original) = &inherited.process().replay_of {
+        options.change_process(|it| it.replay_of = Some(original.clone()));
+    }
     let is_its_own = |name: &str| name == VISIBLE_DEVICES && inherited.process().resources.contains_key(GPU);
     for (name, value) in inherited.process().env.iter().filter(|(name, _)| !is_its_own(name)) {
         options
