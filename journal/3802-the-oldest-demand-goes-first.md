@@ -16,4 +16,6 @@ Subject: Actors and resources
 
 So it is kept unless such a holder is in the way, and only for the first half of each doubling of the demand's age: from 1 to 1.5 s, 2 to 3 s, 4 to 6 s and so on. By that reckoning it starts within about four times the length of the small tasks, and any deadlock ends by itself. The cost is that devices can stand idle for up to 42% of the time while a long task holds the last one. Only a demand that a later, smaller one has passed does this, and none of low priority.
 
-**Tests.** Three scenes in `sim/src/scenes/widths.rs`.
+A model tester found two gaps in the first form. A demand for a GPU and a licence did not count as passed by tasks that wanted one of them, and any holder in a `get` counted as in the way. Now one is in the way only if a deeper task of its job waits for resources here.
+
+**Tests.** Five scenes in `sim/src/scenes/widths.rs`.

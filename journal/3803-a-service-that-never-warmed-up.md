@@ -6,6 +6,8 @@ Subject: Workers and their processes
 
 **With a cancel** ([1663](1663-stalls-that-were-tried-again.md)), each cancel ended the importing process. The first still does, so a cancel of an import that hangs is as prompt as before. A cancel that meets a later import of the same code is answered at once, but the import goes on for up to 30 s, and the function is not called. `force=True` always ends it.
 
+At first every such import was left, each in its slot. A model tester cancelled a batch whose import hung, twice, and the client's next task waited for 27 s. Now only one is left for each code, and it takes no slot.
+
 **With a deadline,** I first thought that the importing process was ended too. It is not. A parent that is given the deadline's error loses its process, as that error can leave anything half done. The next job's parent took the one warm process, its child began a cold one, and the parent lost the warm one. Each job ended as many as it made.
 
 | option | result |

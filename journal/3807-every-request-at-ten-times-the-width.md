@@ -20,7 +20,7 @@ The sweep also takes out tasks that have ended, which used to stay on a pending 
 
 | request | longest turn | now |
 |---|---|---|
-| An attach | 1.1 s, or 2.8 s with the children on the same node | As before |
+| An attach | 1.1 s, or 2.8 s with the children on the same node | [In slices](3808-an-attach-in-slices.md) |
 | One result or loss that frees many tasks | 0.5 s, or 1.7 s marked | A turn places 4,096 |
 | A timed `get`, or a `wait` | 0.1 s, or 0.5 s marked | The worker first polls a list of over 16,000 in parts, and sends only what is not ready. A debugged or recorded task does not, as its waits go by when each result would have come |
 | A parent's cancel, or a lost peer | 0.2 to 0.8 s, or up to 2.4 s marked | As before |

@@ -1,5 +1,6 @@
 """A call outlives the node of a task that has made it and ended."""
 
+import pytest
 from actor_classes import Ledger, await_file
 
 import hopstep
@@ -63,3 +64,34 @@ def test_a_ref_may_be_returned_twice_and_before_its_actor_has_started(make_clust
     eventually(lambda: "n2" not in hopstep.nodes(), PATIENCE)
     (tmp_path / "go").touch()
     assert get(refs, timeout=PATIENCE) == [None, None]
+
+
+@pytest.mark.parametrize("by_a_child", [False, True], ids=["a ring", "through a get"])
+def test_calls_are_not_held_back_for_an_actor_that_waits_for_their_caller(make_cluster, by_a_child):
+    def flood(method, *args):
+        for _ in range(45):
+            method.remote(*args, bytes(16 << 20))
+
+    @hopstep.remote
+    class Desk:
+        filed = 0
+
+        def hand_out(self, me, other):
+            if by_a_child:
+                get(hopstep.remote(lambda: flood(me.file)).remote())
+            else:
+                flood(other.send_back, me)
+
+        def send_back(self, to, chunk):
+            to.file.remote(chunk)
+
+        def file(self, chunk):
+            self.filed += 1
+
+        def count(self):
+            return self.filed
+
+    make_cluster(1, 1)
+    boss = Desk.remote()
+    get(boss.hand_out.remote(boss, Desk.remote()), timeout=2 * PATIENCE)
+    eventually(lambda: get(boss.count.remote()) == 45, PATIENCE)

@@ -189,3 +189,42 @@ def test_a_write_to_the_cache_of_bytecode_that_hangs_holds_no_task(make_cluster,
     write_script("RATE = 7", "rates.py")
     write_script("def get_rate(): pass", "other.py")
     assert run_script(write_script(HUNG_CACHE), cluster.dir, cluster=cluster).stdout == "7\n"
+
+
+HANGING = """
+import os, time, hopstep
+
+if hopstep.is_initialized():
+    open(f"{os.path.dirname(__file__)}/importing in {os.getpid()}", "w").close()
+    time.sleep(600)
+
+def rate():
+    return 1
+"""
+CANCELLING = """
+import pathlib, sys, time, hopstep, psutil, hanging
+
+def importing():
+    return [int(it.name.split()[-1]) for it in pathlib.Path(sys.argv[1]).glob("importing in *")]
+
+for batch in 1, 2:
+    refs = [hopstep.remote(hanging.rate).remote() for _ in range(2)]
+    while len(importing()) < 2 * batch:
+        time.sleep(0.01)
+    # The turn that answers this also hears of the imports.
+    hopstep.available_resources()
+    for ref in refs:
+        hopstep.cancel(ref)
+    hopstep.wait(refs, num_returns=2)
+# It needs both slots.
+hopstep.get(hopstep.remote(num_cpus=2)(abs).remote(1))
+while (left := sum(map(psutil.pid_exists, importing()))) > 1:
+    time.sleep(0.01)
+print(left)
+"""
+
+
+def test_one_cancelled_import_goes_on_and_takes_no_slot(make_cluster, write_script, tmp_path):
+    write_script(HANGING.replace("{os.path.dirname(__file__)}", str(tmp_path)), "hanging.py")
+    cluster = make_cluster(1, 2, connect=False)
+    assert run_script(write_script(CANCELLING), tmp_path, cluster=cluster).stdout == "1\n"

@@ -7,6 +7,7 @@ pub(crate) mod leave;
 pub(crate) mod limits;
 pub(crate) mod recall;
 pub(crate) mod reservations;
+pub(crate) mod slices;
 pub(crate) mod slow;
 pub(crate) mod waits;
 
@@ -134,8 +135,8 @@ pub(crate) fn take_mark(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, t
 }
 
 pub(crate) fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, marker: Marker) -> Vec<Due> {
-    let debug = &rt.executor[&ticket].debug;
-    if debug.session().is_some_and(|other| other != marker.route.session) {
+    let (debug, session) = (&rt.executor[&ticket].debug, marker.route.session);
+    if debug.session().is_some_and(|other| other != session) {
         change_attempt(rt, ticket, |state| state.next_marker = Some(marker));
         return Vec::new();
     }
@@ -165,9 +166,7 @@ pub(crate) fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, 
         relay(rt, ticket, Notice::Traced { who, lineage: lineage.to_vec() });
     }
     twin_jobs::review_attempt(rt, ticket);
-    let Some(marker) = marking::child_marker(rt, ticket, Vec::new()) else { return Vec::new() };
-    let children = rt.executor[&ticket].children.clone();
-    children.into_iter().filter_map(|child| mark_running_task(rt, child, marker.clone())).collect()
+    slices::mark_children(rt, session, ticket)
 }
 
 /// A job's owner can hear of one session's end, and give the job to the next, before this node does.

@@ -60,7 +60,10 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Confirm { job, is_wanted } => reservations::confirm_attach(rt, session, job, is_wanted),
         Command::Leave(job) => leave::leave_job(rt, session, job),
         Command::HoldSpent(job, spent) => limits::take_spent(rt, session, job, spent),
-        Command::Sweep { id, jobs } => parentless::sweep(rt, session, id, jobs),
+        Command::Sweep { id, jobs } => {
+            jobs.iter().for_each(|it| attach::slices::finish(rt, session, it.job));
+            parentless::sweep(rt, session, id, jobs)
+        }
         Command::PollStep { step, followed } => {
             needs::report_needs(rt, session, step, &followed);
             stops::report_frozen_workers(rt, session, step);
@@ -225,6 +228,8 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
 pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
     match alarm {
         Alarm::Fence(session) => fence::open_fence(rt, session),
+        Alarm::Attach(session) => _ = attach::slices::mark_slice(rt, session),
+        Alarm::Line(actor) => actors::lines::on_changed(rt, actor),
         Alarm::Releases => crate::steps::releases::release_some(rt),
         Alarm::LastWord(task) => rt.owner.unblock(task),
         Alarm::Clock(session) => permits::tell_time_if_paused(rt, session),

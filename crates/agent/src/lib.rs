@@ -109,6 +109,8 @@ impl Agent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Alarm {
     Fence(PeerId),
+    Attach(PeerId),
+    Line(TaskId),
     Releases,
     LastWord(TaskId),
     Clock(PeerId),

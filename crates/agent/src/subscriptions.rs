@@ -56,6 +56,8 @@ pub struct Subscription {
     pub fence: Fence,
     pub accounts: attach::limits::Accounts,
     pub waits: attach::waits::Waits,
+    /// The children that attaches have yet to mark.
+    pub unmarked: std::collections::VecDeque<attach::slices::Rest>,
     pub unmarking: Option<crate::marking::unmarking::Unmarking>,
 }
 

@@ -135,6 +135,11 @@ pub enum Message {
     Survey(Box<SurveyMessage>),
     /// Owner to executor: the task's deadline has passed, so it is not to start.
     Late(TaskId),
+    /// To the node of a task or an actor: that launcher is blocked, and waits for it.
+    Probe {
+        origin: (PeerId, Ticket),
+        task: TaskId,
+    },
     Survivor(Box<SurvivorMessage>),
     /// To every node: these tasks are cancelled, and their trails may not lead to all below them.
     CancelBelow(Vec<(TaskId, CancelMode)>),

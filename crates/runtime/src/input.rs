@@ -101,6 +101,7 @@ impl<H: Host> Runtime<H> {
             Message::Actors(message) => crate::actors::on_message(self, from, *message),
             Message::StartingUp(below, took) => executor::take_starting_up(self, from, below, took),
             Message::Warming(message) => crate::warming::on_message(self, from, *message),
+            Message::Probe { origin, task } => room::rings::take_probe(self, from, origin, task),
             Message::Late(task) => executor::take_late(self, from, task),
             Message::Survivor(message) => saved::on_survivor_message(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),

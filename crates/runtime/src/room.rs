@@ -2,10 +2,12 @@
 //!
 //! A client blocks while its own runtime is overloaded. A task cannot simply do that, as the work that fills its
 //! node may be waiting for this very task. It blocks only while it has many unfinished children of its own, and
-//! those need nothing from it but its slot, which it frees.
+//! those need nothing from it but its slot, which it frees. Its calls of actors may need more (`rings`).
 //!
 //! Work that waits on a paused task has an allowance of its own. So it takes no room from other work, and a task
 //! that it blocks is itself waiting on the pause.
+
+pub(crate) mod rings;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -30,6 +32,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub struct Room {
     blocked: Vec<(WorkerId, AskRoom)>,
+    rings: rings::Rings,
     /// The owned tasks whose results a pause holds up.
     held: Arc<Burden>,
     /// How many waits of tasks here a pause holds up.
@@ -119,7 +122,9 @@ pub(crate) fn poll_if_full_of_code(rt: &mut Runtime<impl Host>) {
 fn blocked_by(rt: &Runtime<impl Host>, by: Ticket) -> Option<Children> {
     let children = &rt.executor.get(&by)?.children;
     [Children::Held, Children::Moving].into_iter().find(|&children_kind| {
-        let unfinished = children.iter().rev().copied().chain(crate::actors::unsent_calls(rt, by));
+        let is_free = rt.room.rings.frees(by, rt.now);
+        let calls = crate::actors::unsent_calls(rt, by).take_while(|_| !is_free);
+        let unfinished = children.iter().rev().copied().chain(calls);
         let unfinished = unfinished.filter_map(|child| rt.owner.get(&child));
         let among = unfinished.filter(|child| child.debug.is_held() == (children_kind == Children::Held));
         let mut bytes = 0;
@@ -167,4 +172,5 @@ pub(crate) fn wake_launchers(rt: &mut Runtime<impl Host>) {
             executor::end_wait(rt, ask.by);
         }
     }
+    rings::probe_if_due(rt);
 }

@@ -3,6 +3,7 @@
 //! Such a call waits for the actor to start, for room in its mailbox, and for its caller's earlier calls.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{ActorNews, AgentMessage, Pace, Paced};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
@@ -11,16 +12,23 @@ use hopstep_runtime::view::actors::route;
 
 use super::release;
 use super::sharing::{take_called, tell};
+use crate::Alarm;
 use crate::holds::Timed;
 use crate::holds::pace::stands_still;
 use crate::runtime::Host;
-use crate::send::tell_agent;
+use crate::send::{set_alarm, tell_agent};
 use crate::state::{TaskRecord, change_task};
+
+/// Each debugged call stops its mailbox for a moment, and that must not cost a look at every call behind it. So a line
+/// of more than this many rests between looks, unless a pause is in it.
+const LONG_LINE: u32 = 256;
+const REST_PER_CALL: Duration = Duration::from_micros(20);
 
 /// It lasts only while something holds the actor or its calls.
 #[derive(Default)]
 pub(super) struct Line {
     is_unsettled: bool,
+    rests_until: Duration,
     /// The pace of the actor's start, as that peer gave it, and as these were told it.
     heard: Option<(PeerId, Paced)>,
     told: BTreeMap<(PeerId, u64), Paced>,
@@ -54,10 +62,14 @@ pub(crate) fn on_paced(rt: &mut Runtime<impl Host>, task: TaskId, pace: Pace) {
     if callee.and(peer).is_some() && pace != Pace::Normal {
         line.sent = Some(task);
     }
+    if pace == Pace::Paused {
+        line.rests_until = Duration::ZERO;
+    }
 }
 
 pub(super) fn hear_start(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, pace: Paced) {
-    change(rt, actor).heard = Some((from, pace));
+    let line = change(rt, actor);
+    (line.heard, line.rests_until) = (Some((from, pace)), Duration::ZERO);
 }
 
 pub(super) fn report_caller(rt: &mut Runtime<impl Host>, actor: TaskId, by: Option<PeerId>) {
@@ -98,6 +110,11 @@ fn record(rt: &Runtime<impl Host>, task: TaskId) -> Option<&TaskRecord> {
 
 pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let Some(mut line) = rt.agent.actors.lines.remove(&actor) else { return };
+    if rt.now < line.rests_until {
+        set_alarm(rt, Alarm::Line(actor), line.rests_until - rt.now);
+        rt.agent.actors.lines.insert(actor, Line { is_unsettled: false, ..line });
+        return;
+    }
     let route = route(rt, actor);
     let unplaced = route.filter(|route| !route.has_place());
     line.heard.take_if(|(from, _)| unplaced.and_then(|route| route.asked()) != Some(*from));
@@ -110,11 +127,13 @@ pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
 
     let mut paces = BTreeMap::from_iter(line.held.drain(..).map(|task| (task, Paced::default())));
     let (mut last, mut callers) = (None, Vec::new());
+    let (mut length, mut slowest) = (0, life.max(mailbox));
     // A client's calls keep one order, though its threads may serve unrelated requests.
     let (mut clients_arguments, mut in_the_way) = (Vec::new(), Vec::new());
     for (by, task) in route.iter().flat_map(|route| route.unsent()) {
         let ahead = last.filter(|(caller, _)| *caller == by).map_or(start.max(mailbox), |(_, pace)| pace);
         last = Some((by, record(rt, task).map_or(ahead, |it| ahead.max(it.own_wait()))));
+        (length, slowest) = (length + 1, last.map_or(slowest, |(_, pace)| pace.max(slowest)));
         if ahead.pace != Pace::Normal {
             paces.insert(task, ahead);
             line.held.push(task);
@@ -142,10 +161,11 @@ pub(crate) fn settle_line(rt: &mut Runtime<impl Host>, actor: TaskId) {
             change_task(rt, task, |state| state.ahead = pace);
         }
     }
-    let is_held = |(_, task)| record(rt, task).is_some_and(|it| it.own_wait().pace != Pace::Normal);
-    if life.max(mailbox).pace != Pace::Normal
-        || self::route(rt, actor).is_some_and(|it| it.unsent().any(is_held))
-    {
+    let rests = length > LONG_LINE && slowest.pace != Pace::Paused;
+    if rests {
+        line.rests_until = rt.now + REST_PER_CALL * length;
+    }
+    if rests || slowest.pace != Pace::Normal {
         rt.agent.actors.lines.insert(actor, Line { is_unsettled: false, ..line });
         callers.into_iter().for_each(|session| report_caller(rt, actor, session));
     }

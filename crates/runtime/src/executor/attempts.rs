@@ -585,7 +585,7 @@ pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.executor.admission.release_memory(ticket);
     let Some(attempt) = rt.executor.attempts.remove(&ticket) else { return };
     if matches!(attempt.state, AttemptState::Preparing(_)) {
-        attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
+        attempt.spec.call.deps.iter().for_each(|id| objects::sweep_waiters(rt, *id));
     }
     if attempt.spec.call.options.process.is_some() {
         lingering::release_resources(rt, ticket, &attempt.spec, worker);

@@ -257,7 +257,7 @@ impl SlotUse {
         let (is_long, is_own) = (worker.is_in_long_turn(now), worker.lane == lane);
         let is_importing =
             worker.readiness == Readiness::Importing || worker.readiness == Readiness::Starting && is_long;
-        if is_importing && !is_own || worker.profile.is_low && !is_low {
+        if is_importing && !is_own || worker.is_unwanted || worker.profile.is_low && !is_low {
             return;
         }
         let one = |sum: &mut u32, counts: bool| *sum = sum.wrapping_add_signed(sign * i32::from(counts));

@@ -18,7 +18,7 @@ use crate::{Host, Runtime};
 
 /// A shorter start-up costs no message, and counts as any other delay does.
 const REPORT_EVERY: Duration = Duration::from_millis(25);
-/// For so long, an import goes on whose task is cancelled. It may hang, and it holds its client's slot.
+/// For so long, an import goes on whose task is cancelled. It may hang.
 const CANCELLED_GRACE: Duration = Duration::from_secs(30);
 const MOST_CUT_SHORT: usize = 64;
 
@@ -130,7 +130,7 @@ pub(super) fn lets_load(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
 }
 
 /// The same for a cancelled one. The first cancel ends the import, but a caller that always cancels sooner than that
-/// ends would never be served.
+/// ends would never be served. So a later one leaves one import at a time, which takes no slot.
 pub(super) fn outlasts_cancel(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let (attempt, start_ups) = (&rt.executor.attempts[&ticket], &mut rt.executor.start_ups);
     let options = &attempt.spec.call.options;
@@ -145,8 +145,17 @@ pub(super) fn outlasts_cancel(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bo
     };
     let (code, cut_short) = (attempt.spec.call.code, &mut start_ups.cut_short);
     cut_short.retain(|(_, at)| rt.now < *at + IMPORT_GRACE);
+    let is_left = |(other, it): (&Ticket, &StartUp)| {
+        it.abandoned_until.is_some() && rt.executor.attempts[other].spec.call.code == code
+    };
     match cut_short.iter().find(|(other, _)| *other == code) {
-        Some((_, at)) => *at < start_up.began && loads_on(rt, ticket, CANCELLED_GRACE),
+        Some((_, at)) => {
+            let worker = attempt.worker().filter(|id| !rt.workers[id].profile.is_shared);
+            let is_only = !start_ups.under_way.iter().any(is_left);
+            let goes_on = *at < start_up.began && is_only && loads_on(rt, ticket, CANCELLED_GRACE);
+            worker.filter(|_| goes_on).into_iter().for_each(|id| rt.workers.free_slot(id));
+            goes_on
+        }
         None => {
             cut_short.drain(..cut_short.len().saturating_sub(MOST_CUT_SHORT));
             cut_short.push((code, rt.now));

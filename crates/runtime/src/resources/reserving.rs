@@ -9,14 +9,15 @@ use std::time::Duration;
 use hopstep_protocol::Ticket;
 use hopstep_protocol::actors::Resources;
 
-use super::KINDS_AT_ONCE;
 use super::waiting::Rank;
+use super::{KINDS_AT_ONCE, covers};
 use crate::agent::DebugAttempt;
 use crate::{Host, Runtime};
 
 const LEAST_AGE: Duration = Duration::from_secs(1);
-/// A holder that is missed costs only time.
+/// A holder or a waiter that is missed costs only time.
 const MOST_HOLDERS: usize = 1024;
+const NEWEST_WAITERS: usize = 128;
 
 /// The waiter for which resources are to be kept until the next look.
 pub(super) fn choose(rt: &Runtime<impl Host>) -> Option<Ticket> {
@@ -30,23 +31,33 @@ pub(super) fn choose(rt: &Runtime<impl Host>) -> Option<Ticket> {
     due.peek()?;
     let holders =
         rt.ledger.held.iter().filter_map(|(ticket, it)| Some((*ticket, rt.executor.get(ticket)?, &it.0)));
-    // Of each resource: how much will not come free by itself, and its latest holder with that one's amount.
-    let (mut stuck, mut latest) = (BTreeMap::<&str, u64>::new(), BTreeMap::<&str, (Rank, u64)>::new());
+    // Of each job: how deep its deepest waiter here is.
+    let mut deepest = BTreeMap::new();
+    let queues = rt.ledger.waiting.kinds().take(KINDS_AT_ONCE).map(|kind| rt.ledger.waiting.queue(kind));
+    for waiter in queues.flat_map(|it| it.rev().take(NEWEST_WAITERS)).filter_map(|it| rt.executor.get(&it)) {
+        let depth = deepest.entry(waiter.spec.job).or_default();
+        *depth = waiter.spec.depth.max(*depth);
+    }
+    // Of each resource: how much will not come free by itself, and its latest holder with all that this has.
+    let (mut stuck, mut latest) = (BTreeMap::<&str, u64>::new(), BTreeMap::<&str, (Rank, &Resources)>::new());
     for (_, holder, held) in holders.clone().take(MOST_HOLDERS) {
-        if holder.waits > 0 || holder.debug.has_pause() || holder.spec.call.options.life().is_some() {
+        let awaits_waiter = holder.waits > 0 && deepest.get(&holder.spec.job) > Some(&holder.spec.depth);
+        if awaits_waiter || holder.debug.has_pause() || holder.spec.call.options.life().is_some() {
             held.iter().for_each(|(name, amount)| *stuck.entry(name).or_default() += amount);
         }
     }
     for (ticket, holder, held) in holders.rev().take(MOST_HOLDERS) {
-        for (name, amount) in held {
-            let new = (Rank::of(ticket, holder), *amount);
+        for name in held.keys() {
+            let new = (Rank::of(ticket, holder), held);
             latest.entry(name).and_modify(|old| *old = new.max(*old)).or_insert(new);
         }
     }
     let node = rt.peers.live.get(&rt.me)?;
     let (rank, _) = due.find(|(rank, wanted)| {
         let mut amounts = wanted.iter().map(|(name, amount)| (name.as_str(), *amount));
-        amounts.clone().any(|(name, amount)| latest.get(name).is_some_and(|it| it.0 > *rank && it.1 < amount))
+        wanted
+            .keys()
+            .any(|name| latest.get(name.as_str()).is_some_and(|it| it.0 > *rank && !covers(it.1, wanted)))
             && amounts.all(|(name, amount)| stuck.get(name).unwrap_or(&0) + amount <= node.amount(name))
     })?;
     Some(rank.ticket)

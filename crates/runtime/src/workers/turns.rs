@@ -122,6 +122,11 @@ impl Workers {
         worker
     }
 
+    /// Until its present task has left it.
+    pub fn free_slot(&mut self, id: WorkerId) {
+        self.with_attempt(id).is_unwanted = true;
+    }
+
     pub fn end_turn(&mut self, id: WorkerId, now: Duration) {
         self.ending.retain(|it| *it != id);
         let worker = self.with_attempt(id);

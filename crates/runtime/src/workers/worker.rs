@@ -67,6 +67,8 @@ pub struct Worker {
     pub may_block: bool,
     /// That task has started or resumed without a slot, and has yet to block.
     pub is_aside: bool,
+    /// That task is cancelled, and only finishes an import.
+    pub is_unwanted: bool,
     /// It was forked ahead of its first task, which is not to blame for what it imported meanwhile.
     pub was_preforked: bool,
     /// How many runnable attempts it may have.
@@ -125,6 +127,7 @@ impl Worker {
             milli_cpus: 0,
             may_block: false,
             is_aside: false,
+            is_unwanted: false,
             was_preforked: false,
             window: 4,
             turns: 0,
@@ -188,7 +191,7 @@ impl Worker {
         let cell = OfferCell::new(self.offers_made, self.free_cells.pop().unwrap_or(self.offers.len()));
         self.offers.push(ticket);
         if self.runnable == 0 {
-            (self.still_ticks, self.turn_began) = (0, now);
+            (self.still_ticks, self.turn_began, self.is_unwanted) = (0, now, false);
         }
         self.alive += 1;
         self.runnable += 1;
@@ -215,7 +218,7 @@ impl Worker {
     }
 
     pub(super) fn end_turn(&mut self, now: Duration) {
-        self.turns += 1;
+        (self.turns, self.is_unwanted) = (self.turns + 1, false);
         self.is_quick = !self.is_in_long_turn(now);
         self.last_turn = now - self.turn_began.max(self.starting.end);
         (self.still_ticks, self.turn_began, self.is_aside) = (0, now, false);

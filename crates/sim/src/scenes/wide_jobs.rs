@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Config, FromTracer, Marker, SessionRoute};
+use hopstep_protocol::actors::{ActorMessage, Life, Part};
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Config, Debug, FromTracer, Hold, Marker, Notice, Pace, SessionRoute, SweepTarget,
+};
 use hopstep_protocol::peer::{Abort, Leeway, Loan, Message, Provenance, Run};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Call, JobId, Member, Mint, ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
@@ -104,6 +107,11 @@ impl Job {
             [FromWorker::Debug(FromTracer::MakesFuture(by).into()), future]
         }));
         withdrawals
+    }
+
+    fn attach(&mut self) {
+        let mark = AgentMessage::Mark { job: JobId(self.top), task: self.top, marker: Marker::new(ROUTE) };
+        self.hears(CLIENT, Message::Debug(Debug::Agent(mark).into()));
     }
 
     fn replies(&self) -> impl Iterator<Item = &Reply> {
@@ -244,6 +252,57 @@ fn assert_sliced(scene: impl Fn(&mut Job, usize)) {
         job.longest_turn
     });
     assert!(wide < 2 * narrow, "the longest turn grew from {narrow} to {wide}");
+}
+
+#[test]
+fn an_attach_goes_in_slices_and_names_each_hop_that_is_to_report() {
+    assert_sliced(|job, width| {
+        job.launch(width, "there", |_| {});
+        job.longest_turn = 0;
+        job.attach();
+        assert!(job.scene.node.owner.values().all(|it| hopstep_runtime::DebugTask::is_marked(&it.debug)));
+        let mut due = std::collections::BTreeSet::from([(NODE, job.top)]);
+        for notice in job.scene.notices() {
+            if let Notice::Attached { task: Some(task), next, .. } = notice {
+                assert!(due.remove(&(NODE, *task)));
+                due.extend(next);
+            }
+        }
+        assert!(due.len() == width && due.iter().all(|(node, _)| *node == OTHER));
+    });
+}
+
+#[test]
+fn a_sweep_that_overtakes_the_slices_takes_no_child_for_an_orphan() {
+    let mut job = Job::start(false, Vec::new());
+    job.launch(4096, "there", |_| {});
+    let mark = AgentMessage::Mark { job: JobId(job.top), task: job.top, marker: Marker::new(ROUTE) };
+    job.scene.node.on_message(CLIENT, Message::Debug(Debug::Agent(mark).into()));
+    job.scene.command(Command::Sweep { id: 1, jobs: vec![SweepTarget::new(JobId(job.top), false)] });
+    assert!(job.scene.node.owner.values().all(|it| hopstep_runtime::DebugTask::is_marked(&it.debug)));
+    assert!(job.scene.notices().any(|it| matches!(it, Notice::Swept(_, orphans) if orphans.is_empty())));
+}
+
+#[test]
+fn brief_stops_of_a_mailbox_do_not_each_cost_the_calls_that_wait_for_it() {
+    assert_linear_time(|width| {
+        let mut job = Job::start(true, Vec::new());
+        let life = Life { name: None, is_detached: false, concurrency: None, description: "".into() };
+        let as_part =
+            |part: Part| move |it: &mut Call| it.options.change_process(|it| it.actor = Some(part.clone()));
+        let actor = job.launch(1, "there", as_part(Part::Life(life.into())))[0].0;
+        job.hears(OTHER, Message::Actors(ActorMessage::Started { actor, epoch: 1, concurrency: 1 }.into()));
+        let calls = job.launch(1024 + width, "there", as_part(Part::Method(actor)));
+        let mut hold = |pace: Pace| {
+            let (task, hold) = (calls[0].0, Hold::new(pace, pace));
+            let hold = AgentMessage::Hold { task, attempt: 1, hold, lag: Default::default() };
+            job.hears(OTHER, Message::Debug(Debug::Agent(hold).into()));
+        };
+        (0..width / 64).for_each(|_| [Pace::Stopped, Pace::Normal].into_iter().for_each(&mut hold));
+        // A pause does not wait for the line's rest to end.
+        hold(Pace::Paused);
+        assert!(hopstep_runtime::DebugTask::is_held(&job.scene.node.owner[&calls[1023 + width].0].debug));
+    });
 }
 
 #[test]

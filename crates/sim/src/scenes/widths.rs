@@ -150,17 +150,17 @@ impl Hall {
     }
 
     fn send(&mut self, wanted: u64, marker: Option<Marker>) {
-        self.send_with(wanted, marker, Haste::default());
+        self.send_with(seats(wanted), marker, Haste::default());
     }
 
     fn holdings(&self) -> Vec<u64> {
         hopstep_runtime::view::resources::holders(&self.scene.node).map(|(_, held)| held["seat"]).collect()
     }
 
-    fn send_with(&mut self, wanted: u64, marker: Option<Marker>, haste: Haste) {
+    fn send_with(&mut self, wanted: Resources, marker: Option<Marker>, haste: Haste) {
         let mut call = call(self.mint.task(1));
         call.options.change_process(|process| {
-            process.resources.extend(seats(wanted).into_iter().filter(|_| wanted > 0))
+            process.resources.extend(wanted.into_iter().filter(|(_, amount)| *amount > 0))
         });
         let spec =
             Spec { job: JobId(call.task), call, depth: 0, callers: 0, lineage: Default::default() }.into();
@@ -225,7 +225,7 @@ fn a_small_demand_behind_very_many_large_ones_still_gets_what_is_free() {
 fn a_task_that_has_waited_on_another_node_keeps_its_place() {
     let mut hall = Hall::new();
     [SEATS, SEATS - 1].into_iter().for_each(|wanted| hall.send(wanted, None));
-    hall.send_with(SEATS - 2, None, Haste { age_ms: 100, ..Haste::default() });
+    hall.send_with(seats(SEATS - 2), None, Haste { age_ms: 100, ..Haste::default() });
     let (worker, ticket) = hall.start();
     hall.scene.returns(worker, ticket);
     assert_eq!(hall.holdings(), [SEATS - 2]);
@@ -249,6 +249,42 @@ fn a_large_demand_that_small_ones_have_passed_gets_what_comes_free() {
         hall.scene.returns(worker, ticket);
     }
     assert_eq!(hall.holdings(), [SEATS]);
+}
+
+#[test]
+fn it_does_so_though_the_holders_wait_for_something_else() {
+    let mut hall = passed_over();
+    let (worker, by) = hall.start();
+    let waiting = Waiting {
+        by,
+        request: 1,
+        objects: Vec::new(),
+        timeout: Some(9 * SECOND),
+        aside: false,
+        marking: true,
+    };
+    hall.scene.worker_says(worker, FromWorker::Wait { waiting, count: 0 });
+    hall.scene.pass(SECOND * 5 / 4);
+    assert_eq!(hall.holdings(), [1, 2]);
+}
+
+#[test]
+fn a_demand_for_two_things_is_not_passed_for_ever_by_those_for_one() {
+    let both = Resources::from([("seat".into(), 1), ("crane".into(), 1)]);
+    let scene = Scene::new_as(&Member { resources: both.clone(), ..the_node() });
+    let mut hall = Hall { scene, mint: Mint::new(CLIENT, WorkerId::CLIENT) };
+    let crane = Resources::from([("crane".into(), 1)]);
+    for wanted in [crane, both, seats(1), seats(1)] {
+        hall.send_with(wanted, None, Haste::default());
+    }
+    hall.scene.pass(SECOND);
+    let crane = hall.start();
+    hall.scene.returns(crane.0, crane.1);
+    hall.send_with([("crane".into(), 1)].into(), None, Haste::default());
+    let seat = hall.start();
+    hall.scene.returns(seat.0, seat.1);
+    let holders = hopstep_runtime::view::resources::holders(&hall.scene.node);
+    assert_eq!(Vec::from_iter(holders.map(|(_, held)| held.len())), [2]);
 }
 
 #[test]
