@@ -1,5 +1,6 @@
 """A breakpoint or a catch stops its task, or an event says that it has not."""
 
+import asyncio
 import sys
 import threading
 
@@ -9,7 +10,7 @@ from debugging import result
 import hopstep
 from hopstep.debug import Session
 from support import PATIENCE, eventually, location_of
-from support.sessions import launch
+from support.sessions import launch, stop_in
 
 
 def passes(session):
@@ -26,7 +27,7 @@ class Order:
         self.km = state  # @restores
 
 
-def test_a_breakpoint_in_setstate_stops_a_get(s):
+def test_a_breakpoint_that_a_get_passes_is_reported_once(s):
     @hopstep.remote
     def read():
         return sum(it.km for it in hopstep.get(hopstep.put([Order(), Order()])))
@@ -59,7 +60,7 @@ def test_a_catch_by_line_takes_a_futures_callback(s, gate):
     assert result(ref)
 
 
-def test_a_keyword_hides_no_built_in_from_a_catch(s):
+def test_a_keyword_hides_no_built_in_that_a_catch_calls(s):
     class Rates:
         def price(self, **extras):
             return max(extras["km"], 0) > 500
@@ -81,7 +82,7 @@ def recurse(depth, is_deep, is_over):
     return is_over.wait()
 
 
-def test_a_catch_by_line_takes_a_task_beside_a_deep_thread(s):
+def test_a_catch_takes_a_task_beside_a_deep_thread_or_says_why_not(s):
     @hopstep.remote
     def quote():
         is_deep, is_over = threading.Event(), threading.Event()
@@ -116,3 +117,19 @@ def test_a_catch_says_that_its_match_is_another_sessions(s):
         assert result([launch(s, leg), launch(s, leg)]) == [True, True]
         [said] = eventually(lambda: passes(other), PATIENCE)
         assert "another session is debugging them" in said
+
+
+def test_a_logpoint_on_an_await_that_times_out_counts_once(s):
+    @hopstep.remote
+    async def wait():
+        try:
+            async with asyncio.timeout(0.1):
+                await asyncio.sleep(60)  # @awaits
+        except TimeoutError:
+            confirm()
+
+    s.break_at(location_of(__file__, "awaits"), log="waits")
+    ref, stop = stop_in(s, "confirm", wait)
+    assert [it.detail for it in s.events() if it.kind == "log"] == ["waits"]
+    stop.resume()
+    result(ref)

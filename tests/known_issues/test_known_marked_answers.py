@@ -1,8 +1,6 @@
 """Open bugs: a task under a session gives another answer than it would with none."""
 
-import asyncio
 import os
-import sys
 import time
 
 import pytest
@@ -10,7 +8,7 @@ from open_bugs import crash_first_attempt, expect, known, new_session, outcome, 
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
-from support import PATIENCE, eventually, location_of, run_script, stop_in
+from support import PATIENCE, eventually, run_script, stop_in
 from traces import note
 
 pytestmark = pytest.mark.debugger
@@ -89,22 +87,3 @@ def test_an_adopted_task_has_the_id_that_its_new_parent_launched(make_cluster, t
         eventually(lambda: "adopted" in {it.kind for it in s.events()}, PATIENCE, "the adoption")
         stop.resume()
         expect(result(ref), True)
-
-
-@pytest.mark.skipif(sys.version_info < (3, 14), reason="this shape is right on 3.11")
-@known("the line is reported again as the timeout cancels the coroutine there")
-def test_a_logpoint_on_an_await_that_times_out_counts_once(cluster):
-    @hopstep.remote
-    async def wait():
-        try:
-            async with asyncio.timeout(0.1):
-                await asyncio.sleep(60)  # @awaits
-        except TimeoutError:
-            think()
-
-    with new_session() as s:
-        s.break_at(location_of(__file__, "awaits"), log="waits")
-        ref, stop = stop_in(s, "think", wait)
-        stop.resume()
-        result(ref)
-        expect([it.detail for it in s.events() if it.kind == "log"], ["waits"])

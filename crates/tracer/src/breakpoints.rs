@@ -168,7 +168,7 @@ pub(crate) fn hit(py: Python<'_>, visit: &Visit<'_, '_>) -> PyResult<Option<Hit>
                 visit.way == Way::Jump && point.condition.is_some() && visit.frame.offset()? == offset
             }
             _ if visit.way == Way::Jump => false,
-            When::Always => true,
+            When::Always => sites.rethrows.is_empty() || !sites.rethrows.contains(&visit.frame.offset()?),
             When::At(offset) => visit.frame.offset()? == offset,
             When::Entering => visit.way == Way::Entering,
         };

@@ -49,6 +49,8 @@ pub(crate) struct Sites {
     pub shifts: Vec<(usize, Option<i32>)>,
     /// A frame whose instruction is past this one is being resumed, not started.
     pub start: i64,
+    /// Where an `await` passes on an exception that is thrown into it. Python reports its line again there.
+    pub rethrows: Vec<i64>,
     /// Keeps the address that this is filed under from being reused.
     pub code: Shared,
 }
@@ -110,7 +112,7 @@ impl Sites {
             return Ok(sites);
         }
         let layout = Layout::of(code)?;
-        sites.start = layout.start;
+        (sites.start, sites.rethrows) = (layout.start, layout.rethrows.clone());
         for (point, line) in lines {
             match line {
                 None => sites.all.extend(layout.entry(point)),
@@ -124,7 +126,7 @@ impl Sites {
     }
 
     pub fn none(code: &Code<'_>) -> Self {
-        Self { all: Vec::new(), shifts: Vec::new(), start: 0, code: share(&code.0) }
+        Self { all: Vec::new(), shifts: Vec::new(), start: 0, rethrows: Vec::new(), code: share(&code.0) }
     }
 
     pub fn has_line(&self, line: u32) -> bool {
@@ -210,6 +212,7 @@ fn likeness(loaded: &str, globals: &Bound<'_, PyDict>, wanted: &str) -> Likeness
 /// A code object's instructions, from its first statement on.
 struct Layout {
     start: i64,
+    rethrows: Vec<i64>,
     stretches: Vec<Stretch>,
 }
 
@@ -251,7 +254,12 @@ impl Layout {
                 None => stretches.push(Stretch { offset: index as i64 * 2, line, span, is_handler, enters }),
             }
         }
-        Ok(Self { start: start as i64 * 2, stretches })
+        let rethrows = operations.iter().zip((0..).step_by(2)).filter(|(name, _)| **name == "CLEANUP_THROW");
+        Ok(Self {
+            start: start as i64 * 2,
+            rethrows: rethrows.map(|(_, offset)| offset).collect(),
+            stretches,
+        })
     }
 
     fn entry(&self, point: usize) -> Option<Site> {
