@@ -25,7 +25,8 @@ A loop that polls a paused result tells others that its result is paused. Its ow
 
 ## Busy machines
 
-The word of a queue's holder, or of an actor's maker, was repeated every 100 ms and lapsed after 3 s. So a machine that stalled for that long let a `Queue.get` time out in a pause.
+The word of a queue's holder, or of an actor's maker, was repeated every 100 ms and lapsed after 3 s. By the code, a machine that stalled for that long and was not evicted let a `Queue.get` time out in a pause.
+I could not show that: a test that froze the holder's node for 8 s passed before the change too, and is dropped.
 It now lapses after 20 s, which is longer than a channel lasts in silence, or when that machine is evicted. Its end goes to the node that was last told, as the way to a queue is forgotten with its last handle.
 The cost is that a timeout stays stopped for up to 20 s if that end is lost with a channel.
 
@@ -33,4 +34,6 @@ Production that waits for paused work's memory now has its timeouts held, as it 
 
 **Not ended.** A timer still fires if the hold has yet to reach its node, as the result could not have come sooner either. A child that polls for its paused *parent* loses that word after a second's silence.
 
-**Tests.** `test_a_release_follows_any_kind_of_wait`, `test_a_loop_that_polls_a_paused_task_holds_what_waits_for_it`, `test_a_stalled_holders_queue_stays_held`.
+**Tests.** `test_a_release_follows_any_kind_of_wait`, `test_a_loop_that_polls_a_paused_task_holds_what_waits_for_it`.
+In the simulation, `whatever_waits_for_a_paused_holder_is_held_or_releases_it` has 1,000 seeds with actors, a scarce resource and a fault after the session's end. At rest every pending marked result must be held, and no unmarked one be pending.
+Its first version passed for nothing, as no node had the resource; its count of held tasks showed that. It has no queues, polls, memory or slow loading.

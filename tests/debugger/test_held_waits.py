@@ -150,7 +150,8 @@ def test_a_waiter_stays_by_a_paused_holder_until_another_node_is_free(with_crane
 def poll(sign):
     ref = price.remote()
     while not hopstep.wait([ref], timeout=0)[0]:
-        sign.touch()
+        if sign.with_name("paused").exists():
+            sign.touch()
         time.sleep(0.02)
     return hopstep.get(ref)
 
@@ -164,11 +165,14 @@ class Poller:
 @hopstep.remote
 def behind_a_poll(way, sign):
     if way == "method":
-        return hopstep.get(Poller.remote().poll.remote(sign), timeout=TIMEOUT)
+        ref = Poller.remote().poll.remote(sign)
+        eventually(sign.exists, PATIENCE)
+        return hopstep.get(ref, timeout=TIMEOUT)
     if way == "queue":
         queue = Queue()
         queue.size()
         hopstep.remote(lambda: queue.put(poll(sign))).remote()
+        eventually(sign.exists, PATIENCE)
         return queue.get(timeout=TIMEOUT)
     hopstep.remote(poll).options(resources={"crane": 1}).remote(sign)
     eventually(sign.exists, PATIENCE)
@@ -180,24 +184,27 @@ def test_a_loop_that_polls_a_paused_task_holds_what_waits_for_it(with_cranes, lo
     with_cranes(1)
     with Session() as s:
         ref, stop = stop_in(s, "price", behind_a_poll, way, log)
+        log.with_name("paused").touch()
         outlast_the_timeout(log)
         stop.resume()
         assert result(ref) == 42
 
 
-def test_a_stalled_holders_queue_stays_held(make_cluster, log):
-    @hopstep.remote(node="n0")
-    def consume():
-        queue = Queue(actor_options={"node": "n0"})
-        queue.size()
-        hopstep.remote(lambda: queue.put(report() or 42)).options(node="n1").remote()
-        return queue.get(timeout=TIMEOUT)
+@hopstep.remote
+def submits(gate):
+    job = hopstep.submit(price)
+    eventually(gate.exists, PATIENCE)
+    return job.result()
 
-    cluster = make_cluster(2, node="n0")
-    with Session(node="n0") as s:
-        ref, _ = stop_in(s, "report", consume)
-        cluster.freeze("n1")
-        time.sleep(3 + TIMEOUT + 0.5)
-        cluster.thaw("n1")
-        s.detach()
-        assert result(ref) == 42
+
+@hopstep.remote(timeout=TIMEOUT, max_retries=0)
+def above_a_submitter(gate):
+    return hopstep.get(submits.remote(gate))
+
+
+def test_a_paused_saved_job_holds_the_tasks_above_it_before_any_waits(s, gate):
+    ref, stop = stop_in(s, "price", above_a_submitter, gate)
+    time.sleep(TIMEOUT + 0.5)
+    gate.touch()
+    stop.resume()
+    assert result(ref) == 42

@@ -222,12 +222,19 @@ pub(crate) fn answer_below(rt: &mut Runtime<impl Host>, peer: PeerId, ancestors:
     tell_agent(rt, peer, AgentMessage::Below { ancestors, others: None, task, pace });
 }
 
-/// Does for a parentless task what its parent would have done: passes `Hold::below` up.
+/// Does for a parentless task what its parent would have done: passes `Hold::below` up. A saved job's goes to its submitters.
 pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
     let is_parentless = rt.owner[&task].launcher.is_some_and(|launcher| !rt.executor.is_working(launcher));
     let Some(owned) = rt.owner.debug_mut(task) else { return };
     let Some(state) = owned.debug.record.as_mut() else { return };
-    let pace = if is_parentless { state.hold.below } else { Pace::Normal };
+    let submitters =
+        state.marker.iter().filter(|_| task == owned.spec.job.0).flat_map(|it| it.submitters.iter());
+    let submitters = Vec::from_iter(submitters.flatten().map(|who| who.at));
+    let pace = match state.hold.below {
+        below if is_parentless => below,
+        Pace::Paused if !submitters.is_empty() => Pace::Paused,
+        _ => Pace::Normal,
+    };
     if pace == state.told.pace {
         return;
     }
@@ -236,7 +243,7 @@ pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
         // After an attach its lineage has gaps, but its origin names the ancestors that have timeouts.
         let timed = owned.spec.call.options.origin.iter().flat_map(|origin| origin.in_job());
         let timed = timed.map(|it| AttemptAt { peer: it.attempt.0, ticket: it.attempt.1 });
-        let line = marker.lineage.iter().map(|hop| hop.who.at).chain(timed);
+        let line = marker.lineage.iter().map(|hop| hop.who.at).chain(timed).chain(submitters);
         told.ancestors.extend(line.filter(|at| !at.peer.is_guest()));
         let depth = owned.spec.call.options.origin.as_ref().map_or(0, |origin| origin.forgotten_above());
         let has_gaps = marker.lineage.iter().count() < owned.spec.depth as usize;

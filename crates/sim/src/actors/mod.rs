@@ -5,6 +5,7 @@
 //! In the seeds from `FIRST_RICH` tasks and actors launch and call too, and values hold refs. Those have few faults, so
 //! that most refs must have their values.
 
+mod equipped;
 mod process;
 mod programs;
 mod rules;
@@ -77,7 +78,16 @@ struct World {
 }
 
 fn member(peer: PeerId, up: bool) -> Member {
-    Member { name: peer.to_string(), peer, number: peer.0, incarnation: 1, slots: 2, up, ..Member::default() }
+    Member {
+        name: peer.to_string(),
+        peer,
+        number: peer.0,
+        incarnation: 1,
+        slots: 2,
+        up,
+        resources: equipped::resources_of(peer),
+        ..Member::default()
+    }
 }
 
 fn name(index: usize) -> Name {
