@@ -14,6 +14,8 @@ Seven bugs had one shape, which was a pass through everything for each event ([3
 | Cancels of 75,000 awaits of one ref | 0.2 s; 7 s | Each searched that ref's waiters | A long list is swept at random, 32 waiters for each that ends |
 | Cancels of 75,000 borrowed refs | 0.2 s; 9 s | Each went through every loan of every attempt | Only a ref that has had two owners is looked for, as in `lend_to_child` |
 
+Afterwards the longest turns of the first, fourth and fifth were 44 ms, under 10 ms and 116 ms. `as_completed` ended in about a minute, with no turn over 143 ms, but its looks still took 19 s in all. `gather` was not run again.
+
 The sweep also takes out tasks that have ended, which used to stay on a pending ref, 24 bytes each. A count of the ended ones would be exact, but would grow every object.
 
 ## What was one long pass

@@ -8,4 +8,6 @@ It now marks 1,024 a turn. The session waits for every hop that a report names, 
 
 Between two slices a marked parent has unmarked children. To them it is an attach that comes late, which a slow link could always cause. Each slice reads the parent's marker again, so one that has been given back marks no more. If the parent has ended, the sweep finds the rest. A sweep that comes first, because the session has stopped waiting, finishes the slices in one turn, or it would take those children for orphans.
 
+On busy cores the longest turns were then 0.4 s and 0.5 s. The whole attach took 5.5 s and 5.1 s, where it had taken 4.6 s and 4.8 s, in one run each.
+
 **Tests.** Two scenes in `sim/src/scenes/wide_jobs.rs`.

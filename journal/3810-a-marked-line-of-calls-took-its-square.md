@@ -10,4 +10,6 @@ Subject: Holds, timeouts and races
 
 Changing only the affected caller's calls would not have helped, as the mailbox is ahead of every caller.
 
+The tester's job then gave its answer, and production's slowest call took 0.1 s. It still took 21 s in a development build, and I did not trace the rest.
+
 **Test.** `brief_stops_of_a_mailbox_do_not_each_cost_the_calls_that_wait_for_it`.
