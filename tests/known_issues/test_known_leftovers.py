@@ -22,25 +22,3 @@ UVLOOP = "import asyncio, uvloop\nasyncio.new_event_loop = uvloop.new_event_loop
 def test_a_tasks_timer_ends_with_it(shared_cluster, write_script, head):
     write_script(head + "TIMERS = []", "m.py")
     expect(run_script(write_script(TIMERS), cluster=shared_cluster).stdout, "[True, False]\n")
-
-
-FOLDER = """
-import os
-os.mkdir(folder := __file__ + ".deploy"), os.chdir(folder)
-import hopstep
-@hopstep.remote
-class Service:
-    def ask(self):
-        try: return os.path.isabs(os.path.abspath("x"))
-        except FileNotFoundError: return False
-service = Service.options(name=folder, lifetime="detached").remote()
-assert hopstep.get(service.ask.remote())
-os.chdir("/"), os.rmdir(folder)
-print(hopstep.get(service.ask.remote()))
-hopstep.kill(service)
-"""
-
-
-@known("an actor stays in its maker's folder")
-def test_a_detached_actor_outlasts_its_makers_folder(shared_cluster, write_script):
-    expect(run_script(write_script(FOLDER), cluster=shared_cluster).stdout, "True\n")

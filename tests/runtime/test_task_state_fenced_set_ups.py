@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues.open_bugs import expect, known
 from runtime.fenced_programs import runner
 
 MODULE = """
@@ -41,3 +42,20 @@ def f(): return [(outer.add(it), hasattr(m.add, "__wrapped__")) for it in ([], [
 print(call(f))"""
     said = run(MODULE.format("true"), script, outer=OUTER).stdout
     assert said == "[('empty', True), ('ran', False)]\n"
+
+
+def test_no_call_pays_once_it_has_filled_a_threads_own_object(run):
+    module = """LOCAL = threading.local()
+def table():
+    if not hasattr(LOCAL, "table"): LOCAL.table = dict(a=1)
+    return LOCAL.table
+def f(): return [(hasattr(table, "__wrapped__"), table())[0] for _ in range(2)]"""
+    assert run(module, "m.table(), print(call(m.f))").stdout == "[True, False]\n"
+
+
+@known("a whole call is fenced, as nothing shows beforehand whether it will reach the set-up")
+def test_calls_that_skip_a_set_up_stop_paying_for_its_fence(run):
+    script = """m.add([1])
+def f(): return [m.add([]) for _ in range(2000)] and hasattr(m.add, "__wrapped__")
+print(call(f))"""
+    expect(run(MODULE.format("true"), script).stdout, "False\n")

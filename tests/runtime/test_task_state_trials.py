@@ -81,3 +81,48 @@ def test_a_call_runs_if_it_finds_its_work_done(
     table = f"kinds_{uuid.uuid4().hex}"  # The server is shared.
     module, script = (it.replace("kinds", table) for it in (module, script))
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} True\n"
+
+
+READS = """
+run("create table if not exists sales (n int)"), db.commit()
+run("create or replace function sold() returns int as 'select 1 from sales for share' language sql")
+db.commit()
+{}
+def f(): return "ran"
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "select current_setting('TimeZone')",
+        "create or replace function rate() returns int as 'select 1' language sql",
+        "create or replace view other as select 1",
+        "select sold()",
+        "select pg_export_snapshot()",
+    ],
+)
+def test_it_waits_for_no_unrelated_table(run, postgres, statement):
+    module = (HEAD + READS).format(
+        f"run({statement!r}), db.commit()", driver="psycopg2", host=postgres, autocommit=False
+    )
+    script = """
+m.run("create table if not exists stock (n int); create or replace view report as table stock")
+m.db.commit(), m.run("truncate stock")
+print(tried(m.f))
+"""
+    assert run(TRIED + script, "", {"m": module}) == "ran\n"
+
+
+def test_another_sessions_change_is_not_taken_for_its_own(run, postgres):
+    statement = "select current_setting('TimeZone'), pg_advisory_xact_lock(7)"
+    module = HEAD.format(driver="psycopg2", host=postgres, autocommit=True)
+    module += f"run({statement!r})\ndef f(): return 'ran'"
+    script = """import m, time
+m.run("select pg_advisory_lock(7)")
+ref = hopstep.remote(m.f).remote()
+while not m.run("select 1 from pg_locks where not granted"): time.sleep(0.01)
+m.run("create table made_meanwhile (n int)"), m.run("select pg_advisory_unlock(7)")
+print(hopstep.get(ref))
+"""
+    assert run(script, "", {"m": module}) == "ran\n"

@@ -68,15 +68,21 @@ static EDITION: AtomicU64 = AtomicU64::new(0);
 static ASKED: AtomicU64 = AtomicU64::new(0);
 static SETTLED: AtomicU64 = AtomicU64::new(0);
 static HAS_SHARED: AtomicBool = AtomicBool::new(false);
+/// Such a worker checks databases' paths, though its client has described no file.
+static HAS_NO_FOLDER: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_IN_HOOK: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Called as `hopstep` is imported by a program that may become a client.
+/// Called as `hopstep` is imported by a program that may become a client, and by a worker that lacks its folder.
 #[pyfunction]
 pub fn watch_files(py: Python<'_>) -> PyResult<()> {
-    imported!(py, "hopstep._files.client", "begin")?.call0()?;
+    if Worker::get().is_some() {
+        HAS_NO_FOLDER.store(true, Relaxed);
+    } else {
+        imported!(py, "hopstep._files.client", "begin")?.call0()?;
+    }
     listen();
     Ok(())
 }
@@ -338,6 +344,9 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     }
     if event == b"sqlite3.connect" {
         of_worker!(py, "check_database")?.call1((&file,))?;
+    }
+    if HAS_NO_FOLDER.load(Relaxed) && DESCRIPTION.lock().is_empty() {
+        return Ok(());
     }
     let is_read = event == b"open" && flags & libc::O_ACCMODE != libc::O_WRONLY && flags & libc::O_TRUNC == 0;
     if is_read || event == b"sqlite3.connect" {

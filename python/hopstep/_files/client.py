@@ -116,7 +116,7 @@ def describe() -> bytes:
     # A worker's import can come after what the client writes next.
     unlisted = sorted({*_unlisted, *(imported := _imported())})
     main = _core.variables_of(sys.modules.get("__main__"))
-    if not (_files or unlisted):
+    if not (_files or unlisted or _unfenced):
         return b""
     host, stamp = os.uname().nodename, versions.stamp(script := str(main.get("__file__", "")))
     written = writers.Written(

@@ -5,11 +5,14 @@ settings. See journal/3355-a-task-runs-in-its-clients-folder.md.
 """
 
 import contextlib
+import functools
 import os
+import posix
 from pathlib import Path
 from types import CodeType
 from typing import Any, NamedTuple
 
+from hopstep import _core
 from hopstep._files import writers
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
@@ -30,6 +33,9 @@ class Start(NamedTuple):
 _reads: dict[tuple[CodeType, int], set[str]] = {}
 # In a worker that is elsewhere: the node's folder, and the client's.
 _ours = _theirs = ""
+# In one that is in the client's folder: the node's, and the client's.
+_entered: tuple[str, Start] | None = None
+_getcwd = os.getcwd
 
 
 def _text(path: str) -> str:
@@ -68,19 +74,44 @@ def with_reads(set_up: _variables.SetUp) -> _variables.SetUp:
 
 def enter(start: Start, chosen: str | None) -> None:
     """In a new worker. It goes on to the folder that the program has `chosen`, if there is one."""
-    global _ours, _theirs
+    global _ours, _theirs, _entered
     with contextlib.suppress(OSError):
         ours = describe(start.path)
         is_near = ours and (ours.boot == start.boot or ours.machine == start.machine != "")
         if ours and is_near and ours.place == start.place:
+            _entered = os.path.realpath("/proc/self/cwd"), start
+            os.getcwd = posix.getcwd = _current
             return os.chdir(start.path)
     with contextlib.suppress(OSError):
         if not (chosen and os.path.isdir(chosen)):
             _ours, _theirs = os.getcwd(), chosen or start.path
+            _core.watch_files()
+
+
+def leave_if_removed() -> None:
+    """A saved job or a detached actor can outlast the folder. A new worker would be elsewhere."""
+    global _ours, _theirs, _entered
+    with contextlib.suppress(OSError):
+        try:
+            _entered and _getcwd()
+        except FileNotFoundError:
+            if _entered and ((found := os.stat(".")).st_dev, found.st_ino) == _entered[1].place:
+                os.chdir(_entered[0])
+                _ours, _theirs, _entered = _entered[0], _entered[1].path, None
+                _core.watch_files()
+
+
+@functools.wraps(_getcwd)
+def _current() -> str:
+    with contextlib.suppress(FileNotFoundError):
+        return _getcwd()
+    leave_if_removed()
+    return _getcwd()
 
 
 def is_elsewhere() -> bool:
     """Unless the task has gone to a folder of its own."""
+    leave_if_removed()
     return bool(_ours) and os.path.realpath("/proc/self/cwd") == _ours
 
 

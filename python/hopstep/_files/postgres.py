@@ -14,24 +14,33 @@ from typing import Any
 from hopstep._files import statements
 
 _IDLE, _IN_TRANSACTION = 0, 2
-_IS_READ_ONLY = "25006"
-# What is not built in has a number from 16384.
-_DEFINITIONS = """select md5(string_agg(it, '' order by it)) from (
-    select pg_get_viewdef(oid) from pg_class
-        where relkind = 'v' and oid >= 16384 and relpersistence <> 't'
-    union all select oid || prosrc from pg_proc
-        where oid >= 16384 and pronamespace::regnamespace::text not like 'pg_temp%'
-    union all select pg_get_triggerdef(t.oid) from pg_trigger t join pg_class c on c.oid = tgrelid
-        where not tgisinternal and relpersistence <> 't') found (it)"""
+_IS_READ_ONLY, _IS_NESTED = "25006", "25001"
+# Each gives what it is about, by number, and takes no lock. What is built in is below 16384.
+_VIEWS = """select ev_class::int8,
+    md5(case when {} then pg_get_viewdef(ev_class) else ev_action::text end)
+    from pg_rewrite join pg_class c on c.oid = ev_class
+    where relkind = 'v' and c.oid >= 16384 and relpersistence <> 't'"""
+_TRIGGERS = """select tgrelid::int8, md5(concat_ws(' ', tgname, tgfoid, tgtype, tgattr, tgargs,
+    regexp_replace(tgqual::text, ':location -?[0-9]+', '', 'g')))
+    from pg_trigger join pg_class c on c.oid = tgrelid
+    where not tgisinternal and relpersistence <> 't'"""
+_FUNCTIONS = """select 0, md5(oid || prosrc) from pg_proc
+    where oid >= 16384 and pronamespace::regnamespace::text not like 'pg_temp%'"""
 # TRUNCATE gives a table a new file.
-_TABLES = """select md5(string_agg(concat_ws(' ', oid, relname, relfilenode, relnatts), ' '
-    order by oid)) from pg_class where oid >= 16384 and relpersistence <> 't'"""
-# Within a transaction, the server goes on counting and reports nothing.
-_COUNTS = "select sum({}) from pg_stat_xact_user_tables where schemaname not like 'pg_temp%'"
-_ROWS, _WRITES = _COUNTS.format("n_tup_ins"), _COUNTS.format("n_tup_ins + n_tup_upd + n_tup_del")
-_EVERYTHING = _DEFINITIONS, _TABLES, _WRITES
+_TABLES = """select oid::int8, concat_ws(' ', relname, relfilenode, relnatts) from pg_class
+    where oid >= 16384 and relpersistence <> 't'"""
+# Within a transaction, the server goes on counting its own writes and reports nothing.
+_COUNTS = """select {}, sum({})::text from pg_stat_xact_user_tables
+    where schemaname not like 'pg_temp%'"""
+_WRITTEN = "n_tup_ins + n_tup_upd + n_tup_del"
+_ROWS, _WRITES = _COUNTS.format(-1, "n_tup_ins"), _COUNTS.format(-1, _WRITTEN)
+_EVERYTHING = _VIEWS.format("false"), _TRIGGERS, _FUNCTIONS, _TABLES, _WRITES
+# Other sessions change the catalogue too. This one can only have changed what it has locked.
+_OURS = f"""select -1 union all select relation::int8 from pg_locks
+        where pid = pg_backend_pid() and mode in ('AccessExclusiveLock', 'ShareRowExclusiveLock')
+    union all select 0 from pg_stat_xact_sys_tables where relname = 'pg_proc' and {_WRITTEN} > 0"""
 # These may find their work done. The server's message names the command, in any language.
-_MAY_DO_NOTHING = re.compile(r"\b(?:CREATE|ALTER TABLE|INSERT)\b")
+_MAY_DO_NOTHING = re.compile(r"\b(?:CREATE|ALTER TABLE|INSERT|SELECT FOR)\b")
 
 
 class Changes(Exception):
@@ -75,7 +84,11 @@ def trial(cursor: Any, text: str, is_constant: Callable[[], bool]) -> "Trial | N
         re.match(r"select\b.*\w ?\((?!.*\bfor (?:update|share|no|key)\b)", it) for it in parts
     )
     if sows or replaces:
-        return Trial(connection, (_DEFINITIONS,) * replaces + (_ROWS,) * sows)
+        # A view's stored form changes with its tables' columns, and its text needs locks on those.
+        names = re.findall(r"\bview (?:\w+\.)*(\w+)", " ".join(parts))
+        is_named = f"regexp_replace(lower(relname), '\\W', '_', 'g') = any('{{{','.join(names)}}}')"
+        definitions = _VIEWS.format(is_named), _TRIGGERS, _FUNCTIONS
+        return Trial(connection, definitions * replaces + (_ROWS,) * sows)
     if not (parts and only_calls):
         return None
     # It would find our own setting.
@@ -92,19 +105,25 @@ class Trial:
     def run(self, call: Callable[[], Any], kind: Any) -> Any:
         """`kind` is the driver's own class of cursors."""
 
-        def ask(text: str) -> object:
+        def ask(text: str) -> set[Any]:
             with contextlib.closing(kind(self._connection)) as cursor:
                 inspect.unwrap(kind.execute)(cursor, text)
-                return cursor.description and repr(cursor.fetchone())
+                if hasattr(cursor, "pgresult"):
+                    # The connection may make its rows in another form.
+                    cursor.row_factory = lambda _: tuple
+                return set(cursor.fetchall() if cursor.description else ())
 
-        def look() -> object:
-            return [ask(it) for it in self._questions]
+        def look() -> set[Any]:
+            return ask(" union all ".join(self._questions)) if self._questions else set()
 
         undo = "rollback" if self._is_alone else "rollback to hopstep"
         try:
             ask("begin" if self._is_alone else "savepoint hopstep")
             before = look()
-            if not self._questions:
+            if self._questions:
+                # Two workers that each kept a lock on a view could not both replace it.
+                ask("rollback; begin" if self._is_alone else undo)
+            else:
                 ask("set local transaction_read_only = on")
         except self._connection.Error:
             # Other servers speak PostgreSQL's protocol, and lack some of this.
@@ -114,7 +133,12 @@ class Trial:
         try:
             result = call()
         except Exception as error:
-            writes = getattr(error, "sqlstate", getattr(error, "pgcode", None)) == _IS_READ_ONLY
+            code = getattr(error, "sqlstate", getattr(error, "pgcode", None))
+            if code == _IS_NESTED:
+                # Such as `pg_export_snapshot()`, which no savepoint can hold.
+                ask(undo if self._is_alone else f"{undo}; release hopstep")
+                return call()
+            writes = code == _IS_READ_ONLY
             # Any other error leaves the program's transaction as it would have.
             if (writes or self._is_alone) and not self._connection.closed:
                 ask(undo)
@@ -123,7 +147,8 @@ class Trial:
             if not _MAY_DO_NOTHING.search(str(error).partition("\n")[0]):
                 raise Changes from None
             return Trial(self._connection, _EVERYTHING).run(call, kind)
-        if look() != before:
+        changed = {it[:1] for it in look() ^ before}
+        if changed and not changed.isdisjoint(ask(_OURS)):
             ask(undo)
             raise Changes
         ask("commit" if self._is_alone else "release hopstep")

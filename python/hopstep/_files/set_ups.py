@@ -81,12 +81,20 @@ def _flag(label: str) -> tuple[object, int] | None:
         return None
     value: Any = sys.modules[".".join(names[: ends[-1]])]
     for name in names[ends[-1] : -1]:
-        if (value := inspect.getattr_static(value, name, None)) is None:
+        if (value := _attribute(value, name)) is None:
             return None
-    value = inspect.getattr_static(value, names[-1], None)
+    value = _attribute(value, names[-1])
     if type(value) is _CACHED:
         return None
+    if _core.shape_of(value) == _core.Shape.LOCAL:
+        return value, len(vars(value))
     return value, len(value) if type(value) in (dict, list, set) else 0
+
+
+def _attribute(holder: object, name: str) -> object:
+    if _core.shape_of(holder) == _core.Shape.LOCAL and name in vars(holder):
+        return vars(holder)[name]
+    return inspect.getattr_static(holder, name, None)
 
 
 class _Fenced:

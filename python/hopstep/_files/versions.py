@@ -222,3 +222,10 @@ def alone_with(descriptor: int) -> Iterator[None]:
     finally:
         with contextlib.suppress(OSError):
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+
+
+def is_from_before_worker(path: str) -> bool:
+    """Whether it was made or written in this run, but before this worker's part in it."""
+    with contextlib.suppress(OSError):
+        return _program_began_ns <= os.stat(path).st_mtime_ns <= _worker_began_ns
+    return False

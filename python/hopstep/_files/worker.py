@@ -16,8 +16,8 @@ import threading
 import time
 import weakref
 from collections.abc import Iterator
-from pathlib import PurePath
-from types import CodeType, FrameType, FunctionType
+from pathlib import Path, PurePath
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Literal, NamedTuple
 
 from hopstep import _context, _core
@@ -33,6 +33,7 @@ from hopstep._files import (
     writers,
 )
 from hopstep._files import folder as starting
+from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -43,6 +44,8 @@ _ARCHIVE = "Processes cannot share an archive: open it in a function that only t
 _OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
 _COMMAND = "Run that command only in the client, or give it the file by <, >> or stdin="
 _MOST_REMEMBERED = 1024
+_MOST_SEARCHED = 100_000
+_MAKE_ABSOLUTE = "absolute", "abspath", "cwd", "getcwd", "realpath", "resolve"
 _STORES = "STORE_GLOBAL", "STORE_ATTR"
 
 
@@ -247,11 +250,47 @@ def _is_set_up(code: CodeType) -> bool:
     return is_cached or code.co_name in ("__getattr__", "__missing__")
 
 
+def _runs_set_up(frame: FrameType) -> bool:
+    """An object that only an actor has is in no other process, to have been set up there."""
+    if not _is_set_up(code := frame.f_code):
+        return False
+    if not (_context.is_actor and code.co_argcount and "." in code.co_qualname):
+        return True
+    steps = [*dis.get_instructions(code)]
+    stores = [it for it in steps if it.opname in _STORES]
+    if not (stores and all(_is_of_first_argument(code, it, steps) for it in stores)):
+        return True
+    return _is_in_a_module(frame.f_locals.get(code.co_varnames[0]))
+
+
+def _is_in_a_module(value: object) -> bool:
+    """Below the globals of the program's code that is running. True if those are too many."""
+    spaces, seen = [it.f_globals for it in writers.running()], set[int]()
+    due = [each for it in spaces for name, each in it.copy().items() if name[-2:] != "__"]
+    while due and len(seen) < _MOST_SEARCHED and id(value) not in seen:
+        is_code = issubclass(type(it := due.pop()), (type, FunctionType, ModuleType))
+        if id(it) not in seen and (not is_code or _core.is_own(it)):
+            seen.add(id(it))
+            due += filter(gc.is_tracked, _held_by_code(it) if is_code else gc.get_referents(it))
+    return bool(due) or id(value) in seen
+
+
+def _held_by_code(code: object) -> list[object]:
+    held = [it for name, it in _core.variables_of(code).copy().items() if name[-2:] != "__"]
+    return [*held, code.__closure__, code.__defaults__] if type(code) is FunctionType else held
+
+
 def _is_actors_own(code: CodeType, store: dis.Instruction, steps: list[dis.Instruction]) -> bool:
     """An attribute of the actor's instance, which is in no other process to have been set up."""
     kinds = _context.actors_class.__mro__ if _context.actors_class else ()
     is_method = code.co_qualname.rpartition(".")[0] in [it.__qualname__ for it in kinds]
-    if not (is_method and code.co_argcount and store.opname == "STORE_ATTR"):
+    return is_method and _is_of_first_argument(code, store, steps)
+
+
+def _is_of_first_argument(
+    code: CodeType, store: dis.Instruction, steps: list[dis.Instruction]
+) -> bool:
+    if not (code.co_argcount and store.opname == "STORE_ATTR"):
         return False
     holder = steps[steps.index(store) - 1]
     # From Python 3.13, one instruction may load two variables.
@@ -297,12 +336,22 @@ def check_database(name: Any) -> None:
         return
     if os.path.isabs(file):
         bundle, relative = _core.installed_bundle(), os.path.relpath(file)
-        urls = [f":///{it}" for it in (relative, f"./{relative}")]
-        is_named = bundle and any(map(bundle.has_text, urls))
-        is_likely = is_named or os.sep not in relative or _is_clients_twin(file)
-        if relative.startswith("..") or writers.calling_package() != "sqlalchemy" or not is_likely:
+        if relative.startswith("..") or writers.calling_package() != "sqlalchemy":
+            return
+        # The program may have made it absolute itself, here.
+        may_be_made = bundle and any(bundle.mentions(it, True) for it in _MAKE_ABSOLUTE)
+        is_likely = (may_be_made and os.sep not in relative) or _is_clients_twin(file)
+        if not is_likely and os.path.isabs(_engines_path() or file):
             return
     _refuse_path(f"the database {os.path.relpath(file)} has a relative path")
+
+
+def _engines_path() -> str | None:
+    """As it is in the URL of the engine that is connecting."""
+    owners = (
+        it.f_locals["self"] for it in writers.callers() if it.f_code.co_name == "raw_connection"
+    )
+    return next((it.url.database for it in owners), None)
 
 
 def _check_relative(file: Any) -> None:
@@ -321,7 +370,9 @@ def _is_clients_twin(file: str) -> bool:
 
 def _is_held_here() -> bool:
     modules = {it.f_globals.get("__name__") for it in writers.running()}
-    return bool(modules) and not leaving.is_exiting and all(map(is_held, modules))
+    # A client that has no module and has written nothing says nothing of its files.
+    is_lifted = _written.host and not all(map(is_held, modules))
+    return bool(modules) and not (leaving.is_exiting or is_lifted)
 
 
 def _refuse_path(what: str) -> None:
@@ -362,11 +413,37 @@ def check(file: Any) -> None:
 
 def check_removal(file: Any, folder: int) -> None:
     _check_departure(path := _real(file, folder))
+    _check_socket(path)
     if leaving.is_exiting and _is_on_clients_disk(path):
         leaving.check_clean_up(path)
         is_link = stat.S_ISLNK(os.lstat(file, dir_fd=folder if folder >= 0 else None).st_mode)
         if is_held() and _is_beside_client() and not is_link:
             leaving.put_off_removal(path, _written.pid)
+
+
+def _check_socket(path: str) -> None:
+    """Code that clears the way for its own socket would take the client's callers."""
+    if not Path(path).is_socket():
+        return
+    if is_ahead_of_task and writers.running():
+        os._exit(0)
+    is_clients = _written.host == os.uname().nodename and versions.is_from_before_worker(path)
+    if not is_clients or versions.is_private(path) or not _is_held_now():
+        return
+    if leaving.is_repeating():
+        raise leaving.Spared(path)
+    if repeated_import() or _variables.running_set_up(lambda it: it.may_seed):
+        error = _error(
+            path, "Bind the socket only in the client, or give each process its own path"
+        )
+        (refuse_import if is_importing() else refuse)(error)
+        raise error
+
+
+def _is_held_now() -> bool:
+    return _written.is_strict and all(
+        is_held(it.f_globals.get("__name__")) for it in writers.running()
+    )
 
 
 def _is_on_clients_disk(path: str) -> bool:
@@ -455,6 +532,7 @@ def _is_rolled(file: str) -> bool:
 
 def check_command(command: Any, folder: Any) -> None:
     """Nothing shows what a subprocess does, so one that is repeated may not name such a file."""
+    starting.leave_if_removed()
     frames = writers.running() if _written.files else []
     is_handlers = leaving.is_exiting and _is_beside_client()
     codes = [it.f_code for it in frames if it.f_code.co_argcount == ("." in it.f_code.co_qualname)]
@@ -481,7 +559,7 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     is_log, is_made = writers.calling_package() == "logging", marks.is_anothers(path, mark)
     if is_made and not is_log and os.path.getsize(path):
         raise marks.error(path)
-    may_race = not is_log and "+" not in mode and _is_set_up(frames[0].f_code)
+    may_race = not is_log and "+" not in mode and _runs_set_up(frames[0])
     with rivals.in_turn(path) if may_race else contextlib.nullcontext():
         if may_race and versions.is_recent(_real(path)) and rivals.is_being_written(path):
             options["opener"] = _open_unemptied
@@ -502,7 +580,7 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     has_rival = may_race and (is_buffered or is_second)
     rival = rivals.Rival(raw, is_second, is_buffered) if has_rival else None
     is_actors = _context.is_actor and not any(
-        writers.is_import(it) or _is_set_up(it.f_code) for it in frames
+        writers.is_import(it) or _runs_set_up(it) for it in frames
     )
     code, weak = frames[0].f_code, weakref.ref(opened)
     _firsts[path] = _First(path, mark, code, weak, task, is_log, rival, is_actors)
