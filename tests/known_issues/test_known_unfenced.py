@@ -46,9 +46,15 @@ def test_an_import_leaves_the_clients_rows_on_any_shared_disk(shared_cluster, wr
     assert loss.of_import(runner(shared_cluster, write_script))[1] == loss.right
 
 
-@known("only what the client's Python has appended, and a worker's import has flushed, is compared")
+BY_A_COMMAND = known("only a file to which the client's Python has appended is compared")
+
+
 @pytest.mark.parametrize(
-    "code", ["sh('printf head >> rows')", "(IT := open(ROWS, 'a')).write('head')"]
+    "code",
+    [
+        pytest.param("sh('printf head >> rows')", marks=BY_A_COMMAND),
+        "(IT := open(ROWS, 'a')).write('head')",
+    ],
 )
 def test_an_import_appends_only_once(shared_cluster, write_script, code):
     loss = Loss(code, "'IT' in vars(m) and m.IT.flush()")

@@ -149,3 +149,12 @@ def test_a_set_up_finds_a_drivers_variable_that_was_removed(write_script, postgr
             print("refused")
     """)
     assert run_script(script).stdout in ("template1\n", "refused\n")
+
+
+def test_a_tasks_own_code_lacks_it(write_script):
+    script = """
+def look(): return "DRY_RUN" in os.environ, os.getenv("DRY_RUN"), {**os.environ}.get("DRY_RUN")
+with mock.patch.dict(os.environ, DRY_RUN="1"): print(*call(look))
+print(*call(look), *call(lambda: os.environ.update(DRY_RUN="1") or look()))
+"""
+    assert run_script(write_script(HEAD + script)).stdout == "True 1 1\nFalse None None True 1 1\n"

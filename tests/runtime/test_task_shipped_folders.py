@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_issues.open_bugs import expect, known
 from support import run_script
 
 SHOP = """
@@ -40,10 +39,9 @@ import configparser, glob, os
 CONFIG["fees"] = {"rate": os.environ.get("RATE", "1")}
 def rules(): return len(glob.glob(CONFIG["paths"]["rules"] + "/*.txt")), CONFIG["fees"]["rate"]
 """
-MIXED = known("an object that differs in anything else travels whole, with the client's path")
 
 
-@pytest.mark.parametrize("rate", ["1", pytest.param("7", marks=MIXED)])
+@pytest.mark.parametrize("rate", ["1", "7"])
 def test_a_path_in_a_librarys_object_is_the_nodes(shared_cluster, write_script, rate):
     write_script(RULES, "shop/__init__.py")
     write_script("", "shop/a.txt")
@@ -54,7 +52,7 @@ def test_a_path_in_a_librarys_object_is_the_nodes(shared_cluster, write_script, 
         print(*hopstep.get(hopstep.remote(shop.rules).remote()))
     """)
     done = run_script(script, cluster=shared_cluster, cwd=script.parent, env={"RATE": rate})
-    expect(done.stdout, f"1 {rate}\n")
+    assert done.stdout == f"1 {rate}\n"
 
 
 def test_a_resource_that_the_client_has_removed_is_gone(shared_cluster, write_script):

@@ -4,8 +4,6 @@ import pytest
 import test_task_state_servers as servers
 from test_task_state_effects import TRIED
 
-from known_issues.open_bugs import expect, known
-
 postgres, run = servers.postgres, servers.run
 
 SQLITE = """
@@ -164,7 +162,6 @@ print(first in [tried(m.f) for _ in range(20)])"""
     assert run(TRIED + script, "", {"m": SERVER.format(postgres) + module}) == "True\n"
 
 
-@known("a `SELECT` counts as a read, and the connections are compared only as the task ends")
 def test_no_servers_function_writes_if_the_clients_connection_is_read_only(run, postgres):
     module = "get = functools.cache(lambda: psycopg2.connect(DSN))\n"
     module += "def add(): get().cursor().execute('select bump()'), get().commit()"
@@ -173,4 +170,4 @@ def test_no_servers_function_writes_if_the_clients_connection_is_read_only(run, 
     script += " as $$insert into c values (1)$$')\n"
     script += "m.get().set_session(readonly=True)\n"
     script += "print(tried(m.add), m.apart('table c').fetchall())"
-    expect(run(TRIED + script, "", {"m": SERVER.format(postgres) + module}), "StateError []\n")
+    assert run(TRIED + script, "", {"m": SERVER.format(postgres) + module}) == "StateError []\n"

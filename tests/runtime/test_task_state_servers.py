@@ -282,3 +282,22 @@ def test_a_worker_runs_a_handler_if_its_connection_has_rows(run, postgres, task,
     module += f"def f(): sql({task!r})"
     script = f"{TRIED}{ROWS}{ENDED}print(*m.rows())"
     assert run(script, "", {"m": module}) == f"{left}\n"
+
+
+ASYNCPG = """
+import asyncio, asyncpg
+async def prepare():
+    async with asyncpg.create_pool(host={!r}, user="postgres", min_size=1) as pool:
+        await pool.execute({!r})
+begin(), asyncio.run(prepare())
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "outcome"), [("delete from t", "StateError"), ("table t", "ran")]
+)
+def test_an_import_leaves_the_rows_through_asyncpg(run, postgres, statement, outcome):
+    pytest.importorskip("asyncpg")
+    module = POSTGRES.format(postgres, "") + ASYNCPG.format(postgres, statement)
+    script = f"{TRIED}{ROWS}print(tried(lambda: m.rows() and None), *m.rows())"
+    assert run(script, "", {"m": module}) == f"{outcome} (7,)\n"

@@ -40,6 +40,20 @@ def flush_all() -> None:
             file.flush()
 
 
+def flush_appending(paths: set[str]) -> None:
+    """An import's lines must be in the file, for the fence to know a worker's for the same."""
+    numbers = []
+    for number in map(int, os.listdir("/proc/self/fd")) if paths else ():
+        with contextlib.suppress(OSError):
+            is_appending = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND
+            numbers += [number] * bool(
+                is_appending and os.readlink(f"/proc/self/fd/{number}") in paths
+            )
+    for file in around(numbers):
+        with contextlib.suppress(OSError, RuntimeError, ValueError):
+            file.flush()
+
+
 def open_scratch(*_: object) -> int:
     import tempfile
 

@@ -111,6 +111,7 @@ def describe() -> bytes:
                 to_share |= {path} if is_shared else set()
         _new.discard(entry)
     if to_share:
+        appending.flush_appending(to_share)
         _share([number for number, path in _open_files() if path in to_share])
     appending.settle()
     # A worker's import can come after what the client writes next.

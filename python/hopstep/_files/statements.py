@@ -29,7 +29,7 @@ _HARMLESS = re.compile(
         [
             rf"[( ]*(?:select|with|values|table|explain)\b(?!.*{_CHANGE})",
             r"(?:begin|start|commit|end|rollback|savepoint|release|lock|unlock|declare|fetch)\b",
-            r"(?:pragma|set|reset|show|describe|desc|use|attach|detach|listen|close|deallocate)\b",
+            r"(?:pragma|set|reset|show|describe|desc|use|attach|detach|(?:un)?listen|close|deallocate)\b",
             r"(?:analyze|vacuum|reindex|refresh|grant|comment|discard|prepare)\b",
             rf"copy\b(?!.*{_CHANGE}).*\bto stdout\b",
             r"create (?!or replace (?:table|database|schema))",

@@ -32,6 +32,7 @@ from hopstep.exceptions import StateError
 
 # By library: a module, a class, and its methods that are given a statement or empty a store.
 _DRIVERS = {
+    "asyncpg": ("asyncpg.connection", "Connection", "execute executemany fetch fetchrow fetchval"),
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
     "psycopg": ("psycopg", "Cursor", "execute executemany copy stream"),
     "psycopg.cursor_async": ("psycopg", "AsyncCursor", "execute executemany copy stream"),
@@ -210,16 +211,26 @@ def _imports_error(frame: FrameType, again: str) -> StateError:
     )
 
 
+def _connection_problem() -> str | None:
+    """An import may have yet to set it as the client's did."""
+    return None if _is_importing() or leaving.is_exiting else _core.connection_problem()
+
+
 def _tried(cursor: Any, text: str, given: object, call: Callable[[], Any]) -> Any:
     """For a call of psycopg's that has passed. `given` are its arguments."""
     frame = worker._written.is_strict and _is_held() and worker.repeated_import()
-    trial = frame and postgres.trial(cursor, text, lambda: _is_constant(f"{text} {given}"))
-    if not (frame and trial):
+    problem = _connection_problem()
+    trial = (frame or problem) and postgres.trial(
+        cursor, text, lambda: not frame or _is_constant(f"{text} {given}")
+    )
+    if not trial:
         return call()
     try:
         return trial.run(call, _plain_cursor(cursor))
     except postgres.Changes:
         summary = statements.summary(statements.split(text)[0])
+    if not frame:
+        raise StateError(problem)
     error = _imports_error(frame, f"a worker's {summary} would change what the server has now")
     worker.refuse_import(error)
     raise error
@@ -267,16 +278,17 @@ def _statement_of(
 def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     method, is_async = execute.__name__, inspect.iscoroutinefunction(execute)
     is_new = library.startswith(("psycopg2", "redis")) or is_async or method in ("copy", "stream")
+    is_asyncpg = library.startswith("asyncpg")
     may_try = library.startswith("psycopg") and method in ("execute", "executemany", "callproc")
 
     def passed(self: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> str | None:
         """The statement, if it had to be judged."""
         _note_use_of_server()
-        is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
-        # An import may have yet to set it as the client's did.
-        problem = not (_is_importing() or leaving.is_exiting) and _core.connection_problem()
+        is_due = worker._written.is_strict if is_asyncpg else worker.checks_seeds() or not is_new
+        is_checked = _is_watching() and is_due
+        problem = _connection_problem()
         text = _statement_of(self, method, args, keywords) if is_checked or problem else None
-        connection = text and getattr(self, "connection", None)
+        connection = text and (self if is_asyncpg else getattr(self, "connection", None))
         if text and problem and any(statements.doubtful(text, connection)):
             raise StateError(problem)
         if text and is_checked and (error := _judge(text, connection=connection)):

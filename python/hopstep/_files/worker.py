@@ -793,9 +793,11 @@ def fencing(name: str) -> Iterator[None]:
         return
     imports = {*_written.unlisted}
     fence = new_fence([key for key, (_, known) in _written.files.items() if imports & {*known}])
+    before = {*_opened}
     try:
         with fence:
             yield
+            appending.flush_appending(_opened - before)
     finally:
         if is_ahead_of_task and (fence.refused or fence.has_left_out):
             os._exit(0)

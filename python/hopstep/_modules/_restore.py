@@ -205,6 +205,8 @@ def begin_task() -> Callable[[str, bool], None] | None:
         _settings.apply_to_thread(_state.settings)
     if _state.hook:
         _run_hook()
+    if _state.settings and _state.settings.withdrawn:
+        _variables.withdraw(_state.settings.withdrawn)
     _state.is_ready = not (_state.is_behind or (_state.settings and _state.settings.are_renewed()))
     return _note_import if _state.settings and _state.settings.may_fail_imports() else None
 
@@ -900,6 +902,7 @@ def _copy(ours: list[Any], island: Island) -> tuple[object, ...]:
             return tuple(ours)
         name = "".join(island.paths[0])
         return (Unshipped(f"the client's {name} cannot be loaded in a task ({error!r})"),)
+    _copy_paths.lead_into_copy(parts, ours)
     for own, copy in zip(ours, parts, strict=False):
         _mark_lost(own, copy, "".join(island.paths[0]))
     is_filled = len(parts) == 1 and (_fill_array(ours[0], *parts) or _fill_buffer(ours[0], *parts))

@@ -61,6 +61,8 @@ _set_before: dict[str, dict[bytes, bytes]] = {}
 _after: dict[str, dict[bytes, bytes]] = {}
 # Imports have set these, and so will a worker's, even if the program has removed them since.
 _ever_set: set[bytes] = set()
+# Those with which its embedded node was started.
+_given_to_node: set[bytes] = set()
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
 _home: str | None = None
 _this_thread = threading.local()
@@ -71,6 +73,11 @@ _set_aside: dict[str, object] = {}
 def inherited() -> set[str]:
     """The variables that are still as the process found them."""
     return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
+
+
+def note_connection(is_embedded: bool) -> None:
+    global _given_to_node
+    _given_to_node = {it for it in _store.copy() if is_embedded and it[:8] != b"HOPSTEP_"}
 
 
 def _is_chosen(folder: str | None) -> bool:
@@ -136,6 +143,8 @@ class Settings(NamedTuple):
     # The pickle of what numpy's errors call.
     numpy_callback: bytes = b""
     start: _starting.Start | None = None
+    # The variables that an embedded node has from the program, which has removed them since.
+    withdrawn: tuple[bytes, ...] = ()
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -249,6 +258,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         _barred_before.copy(),
         _pickled_numpy_callback(errors),
         _start,
+        (*sorted(_given_to_node - now.keys() - variables.keys()),),
     )
     return settings if any(settings) else None
 

@@ -53,6 +53,7 @@ class SetUp(NamedTuple):
 _set_ups: list[SetUp] = []
 # The variables that those must not read.
 _refused: set[str] = set()
+_withdrawn: set[str] = set()
 # In a client, by variable: what each place in the program's code last found there.
 _found: dict[bytes, dict[tuple[CodeType, int], bytes | None]] = {}
 # So many of a reader's callers are noted too.
@@ -173,8 +174,29 @@ def _forget_readers(name: str) -> None:
         }
 
 
+def withdraw(names: Iterable[bytes]) -> None:
+    """From tasks' own code. Imports, set-ups and libraries may stand for the client's old reads."""
+    # A node sets its own limits of threads.
+    if due := {it for it in map(os.fsdecode, names) if not it.endswith("_THREADS")} - fixed:
+        _withdrawn.update(due)
+        os.environ.__class__ = _Noting
+
+
+def _is_tasks_own_read() -> bool:
+    readers = (it for it in writers.callers() if it.f_globals.get("__name__") not in _PLUMBING)
+    is_repeat = getattr(_this_thread, "depth", 0) or running_set_up(bool)
+    file = next((it.f_code.co_filename for it in readers), writers.HOPSTEP)
+    return writers.is_programs(file) and not is_repeat
+
+
 class _Noting(os._Environ[str]):
+    def __setitem__(self, name: Any, value: Any) -> None:
+        super().__setitem__(name, value)
+        _withdrawn.discard(name)
+
     def __getitem__(self, name: Any) -> str:
+        if _withdrawn and name in _withdrawn and _is_tasks_own_read():
+            raise KeyError(name)
         if getattr(_this_thread, "depth", 0):
             _read.add(name)
         elif name in _refused:
@@ -187,7 +209,8 @@ class _Noting(os._Environ[str]):
             _read.add(_ALL)
         elif _refused:
             _refuse_in_set_up(", ".join(sorted(_refused)), "pydantic")
-        return super().__iter__()
+        hidden = _withdrawn if _withdrawn and _is_tasks_own_read() else ()
+        return iter([it for it in super().__iter__() if it not in hidden])
 
 
 @contextlib.contextmanager

@@ -268,6 +268,7 @@ fn script_name(py: Python<'_>) -> String {
 fn open(py: Python<'_>, wanted: &Wanted, given: Option<PathBuf>) -> PyResult<(ClientPort, Mint)> {
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
     let (replies, script) = (Arc::new(Replies::default()), script_name(py));
+    imported!(py, "hopstep._process._settings", "note_connection")?.call1((given.is_none(),))?;
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
