@@ -25,3 +25,5 @@ Python cannot assign `__globals__`, so `set_globals` writes that field, after ch
 **Left.** A function that keeps its own copy assigns only that. A client cannot reset a global to the value that it sent last time. A container that the client has changed is replaced, so the actor's other names for it keep the old one: nothing shows whether the client changed it or assigned a new one.
 
 **Tests.** `tests/runtime/test_actor_arguments.py`.
+
+**My mistake.** To see a task's pickles too, an actor replaces cloudpickle's function that fills a function. Every pickle that the actor made then named hopstep's, and its readers kept those functions for ever. The replacement now has the original's name.

@@ -2,9 +2,11 @@
 
 import asyncio
 import atexit
+import builtins
 import concurrent.futures
 import contextlib
 import functools
+import gc
 import os
 import sys
 import threading
@@ -12,10 +14,12 @@ import time
 import weakref
 from collections.abc import Callable, Coroutine
 from contextvars import Context
+from types import CellType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
 from hopstep import _core
 from hopstep._debugged import _held_awaits
+from hopstep._files import writers
 from hopstep.exceptions import DeadlineExceededError, ObjectLostError, TaskCancelledError
 
 T = TypeVar("T")
@@ -30,6 +34,8 @@ _unresolved: set["Future[Any]"] = set()
 _PATIENCE_SECONDS = 3
 # What the end of one task can do to a ref that another has found in a module.
 _ENDS = DeadlineExceededError, ObjectLostError, TaskCancelledError
+_HOLDERS = dict, list, set, tuple, CellType, type(functools.cache(len))
+_MOST_HELD = 20_000
 
 
 def run(coroutine: Coroutine[Any, Any, T], context: Context) -> T:
@@ -42,7 +48,28 @@ def run(coroutine: Coroutine[Any, Any, T], context: Context) -> T:
         return _loop.run_until_complete(_loop.create_task(coroutine, context=context))
     finally:
         # Timers stay, as a module's cache or limiter may need them.
-        asyncio.runners._cancel_all_tasks(_loop)  # type: ignore[attr-defined]
+        if left := asyncio.all_tasks(_loop):
+            asyncio.runners._cancel_all_tasks(_loop)  # type: ignore[attr-defined]
+            if _is_any_kept({id(it) for it in left if it.cancelled()}):
+                _core.leave_after_task()
+
+
+def _is_any_kept(ids: set[int]) -> bool:
+    """By the program's modules or script, where a later task would find it cancelled."""
+    turn = _core.turn()
+    scopes = [vars(it) for it in [*sys.modules.values()] if type(it) is ModuleType]
+    own = [it for it in scopes if it.get("__file__") and writers.is_programs(str(it["__file__"]))]
+    held: list[object] = [*own, turn and turn.script and turn.script.names]
+    seen = set[int]()
+    for it in held if ids else ():
+        if id(it) in ids:
+            return True
+        is_open = issubclass(type(it), _HOLDERS) or _core.is_own(type(it))
+        is_open = is_open or (issubclass(type(it), type | FunctionType) and _core.is_own(it))
+        if is_open and id(it) not in seen and it is not vars(builtins) and len(held) < _MOST_HELD:
+            seen.add(id(it))
+            held += gc.get_referents(it)[:_MOST_HELD]
+    return False
 
 
 def run_in_thread(coroutine: Coroutine[Any, Any, T], context: Context) -> T:

@@ -2,7 +2,6 @@
 
 import contextlib
 import subprocess
-import sys
 import threading
 
 import pytest
@@ -10,39 +9,9 @@ from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, RefusedError
-from support import PATIENCE, environment, suspend
+from support import PATIENCE
 from support.machines import Machines, connected
 from traces import lines, note, until
-
-SUBMITTER = """
-    import logging, os, sys, time
-    import hopstep
-
-    def book(gate):
-        while not os.path.exists(gate):
-            time.sleep(0.02)
-        logging.warning("booked")
-
-    logging.basicConfig(stream=open(sys.argv[1], "a"), format="%(message)s")
-    print(hopstep.submit(book, sys.argv[2]).id, flush=True)
-    input()
-"""
-
-
-@known("a submitter whose connection is open is sent the record, and confirms nothing")
-def test_a_saved_jobs_record_outlives_a_submitter_that_vanishes(cluster, tmp_path, write_script):
-    log, gate = tmp_path / "log", tmp_path / "gate"
-    command, pipe = [sys.executable, write_script(SUBMITTER), log, gate], subprocess.PIPE
-    with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as client:
-        try:
-            job = hopstep.job(client.stdout.readline().decode().strip())
-            suspend(client)
-            note(gate)
-            job.result(PATIENCE)
-        finally:
-            client.kill()
-    until(lambda: lines(log), 3)
-    expect(lines(log), ["booked"])
 
 
 def charge(folder):

@@ -150,6 +150,13 @@ PROGRAMS = {
     """,
         "10 20 30",
     ),
+    "an actor's own use of cloudpickle": (
+        """
+    import cloudpickle
+    print(b"hopstep._" in run(lambda: cloudpickle.dumps(lambda: 1)))
+    """,
+        "False",
+    ),
     "data that looks alike": (
         """
     import numpy

@@ -45,8 +45,7 @@ def test_what_a_task_derives_or_wraps_keeps_the_scripts_annotations(shared_clust
     assert run_script(script, cluster=shared_cluster).stdout == "km total km return\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it merges them by their text")
-def test_a_task_tells_apart_the_classes_of_two_runs(shared_cluster, write_script):
+def test_a_task_never_prices_one_runs_object_by_anothers_globals(shared_cluster, write_script):
     daily = """
         import sys, hopstep
         RATE = int(sys.argv[1])
@@ -62,7 +61,12 @@ def test_a_task_tells_apart_the_classes_of_two_runs(shared_cluster, write_script
         @hopstep.remote
         def compare(ids):
             quotes = [hopstep.job(it).result() for it in ids]
-            return *(it.price() for it in quotes), type(quotes[0]) is type(quotes[2])
-        print(*hopstep.get(compare.remote(sys.argv[1:])))
+            try:
+                return *(it.price() for it in quotes), type(quotes[0]) is type(quotes[1])
+            except hopstep.exceptions.StateError as error:
+                return ["two runs" in str(error), len(quotes)]
+        for ids in sys.argv[1::2], sys.argv[1:], sys.argv[2:3] * 2:
+            print(*hopstep.get(compare.remote(ids)))
     """)
-    assert run_script(script, *ids, cluster=shared_cluster).stdout == "20 30 20 True\n"
+    right = "20 20 True\nTrue 3\n30 30 True\n"
+    assert run_script(script, *ids, cluster=shared_cluster).stdout == right

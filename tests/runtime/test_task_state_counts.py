@@ -7,7 +7,8 @@ from test_task_state_effects import TRIED
 run = pytest.fixture(runner)
 
 MODULE = """
-import itertools
+import functools, itertools
+next_id, draw = itertools.count(5).__next__, functools.partial(next, itertools.count())
 IDS = itertools.count(1)
 FIRST = next(IDS)
 class Order:
@@ -22,6 +23,8 @@ def read(): return IDS and FIRST
     ("script", "said"),
     [
         ("print(tried(m.take), tried(m.take_of_class))", "StateError StateError"),
+        ("print(tried(lambda: m.next_id()), tried(lambda: m.draw()))", "StateError StateError"),
+        ("hopstep.per_worker('m.next_id'), print(tried(lambda: m.next_id()))", "5"),
         ("m.take(), print(tried(m.take))", "StateError"),
         ("for _ in range(4): m.take(), tried(m.read)\nprint(tried(m.take))", "StateError"),
         ("for _ in range(4): m.take(), print(tried(m.read), end='')", "1111"),

@@ -289,3 +289,19 @@ def test_a_subclass_of_its_error_with_two_arguments_is_matched(cluster):
     with pytest.raises(OverdrawnError, match="A-1 lacks 5") as raised:
         hopstep.get(hopstep.remote(pay).remote())
     assert raised.value.cents == 5
+
+
+def test_a_subclass_with_its_own_arguments_is_itself_and_a_task_error(cluster):
+    psycopg2 = pytest.importorskip("psycopg2")
+
+    class Taken(psycopg2.IntegrityError):
+        def __init__(self, table, key):
+            super().__init__(f"{table} has {key}")
+            self.key = key
+
+    def book():
+        raise Taken("seats", 3)
+
+    with pytest.raises(Taken) as caught:
+        hopstep.get(hopstep.remote(book).remote())
+    assert isinstance(caught.value, hopstep.exceptions.TaskError) and caught.value.key == 3

@@ -90,6 +90,11 @@ pub enum Question {
     EndRun(u64),
     /// To a client's gateway. The answer is a count of 0 or 1.
     IsConnected(PeerId),
+    /// To a task's own node alone: 1 if its saved job's submitter has all its output, and 0 if that has gone.
+    Receipt {
+        ticket: crate::Ticket,
+        waits: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -200,6 +205,12 @@ pub struct Response {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SurveyMessage {
+    /// For `Numbered` output before `next`: from the submitter, or from the job's owner if that has gone.
+    Receipt {
+        ticket: crate::Ticket,
+        next: u64,
+        is_heard: bool,
+    },
     Ask {
         id: u64,
         question: Question,

@@ -222,6 +222,21 @@ pub struct Printed {
     pub node: String,
     pub stream: Stream,
     pub text: String,
+    /// In a saved job.
+    pub numbered: Option<Box<Numbered>>,
+}
+
+/// Output that its node keeps until it has a receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numbered {
+    pub node: crate::PeerId,
+    pub ticket: crate::Ticket,
+    pub number: u64,
+    /// Nothing earlier will be sent again.
+    pub first_kept: u64,
+    pub submitter: crate::PeerId,
+    /// The job has changed owner, so earlier output may have been lost on its way.
+    pub may_follow_gap: bool,
 }
 
 impl Printed {

@@ -35,6 +35,7 @@ mod objects;
 mod output;
 mod owner;
 mod queue;
+mod receipts;
 mod ref_map;
 mod requests;
 mod resources;
@@ -140,6 +141,7 @@ pub struct Runtime<H: Host> {
     actors: actors::Actors,
     ledger: resources::Ledger,
     surveys: survey::Surveys,
+    receipts: receipts::Receipts,
     cancelled_jobs: survey::CancelledJobs,
     logs: logs::Logs,
     failures: failures::Failures,
@@ -185,6 +187,7 @@ impl<H: Host> Runtime<H> {
             actors: Default::default(),
             ledger: Default::default(),
             surveys: Default::default(),
+            receipts: Default::default(),
             cancelled_jobs: Default::default(),
             logs: Default::default(),
             failures: Default::default(),
@@ -295,6 +298,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Room => room::wake_launchers(self),
             Alarm::SlowSave(job) => saved::free_submitters_slots(self, job),
             Alarm::Jobs => saved::ask_again_for_jobs(self),
+            Alarm::Receipts => receipts::send_again(self),
             Alarm::Survey(id) => survey::end_survey(self, id),
             Alarm::CancelledJob(job) => self.cancelled_jobs.forget(job),
             Alarm::Agent(alarm) => agent::alarm(self, alarm),

@@ -7,7 +7,7 @@ use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{JobId, PeerId, Printed, Stream, TaskId, Ticket, WorkerId};
 
 use crate::logs::kept_part;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, receipts};
 
 /// `serving` is the call whose method has printed, if `by` is an actor.
 pub(crate) fn print(
@@ -44,20 +44,23 @@ pub(crate) fn print(
     if stream == Stream::Logged {
         return;
     }
-    let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
+    let printed =
+        Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text, numbered: None };
     // A method's goes ahead of its answer, if the call is of the client whose actor it is.
     let client = attempt.spec.call.options.tenant.client;
-    let served = serving.and_then(|call| rt.executor.get(&call));
-    let attempt = served.filter(|it| it.spec.call.options.tenant.client == client).unwrap_or(attempt);
-    rt.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
+    let served = serving.and_then(|call| Some((call, rt.executor.get(&call)?)));
+    let (by, attempt) =
+        served.filter(|it| it.1.spec.call.options.tenant.client == client).unwrap_or((by, attempt));
+    receipts::send_output(rt, by, attempt.spec.job, printed);
 }
 
 /// It has yet to pass the client's filters and may hold secrets, so no node keeps it.
 pub(crate) fn pass_on_record(rt: &mut Runtime<impl Host>, by: Ticket, job: JobId, text: String) {
     // The client knows only its own launch.
-    let printed = Printed { task: job.0, node: rt.name.clone(), stream: Stream::Record, text };
+    let printed =
+        Printed { task: job.0, node: rt.name.clone(), stream: Stream::Record, text, numbered: None };
     match rt.executor.get(&by) {
-        Some(attempt) => rt.send(attempt.owner, Message::Output { job, below: attempt.known_as.0, printed }),
+        Some(_) => receipts::send_output(rt, by, job, printed),
         None => pass_output_up(rt, job, job.0, printed),
     }
 }
@@ -78,13 +81,17 @@ pub(crate) fn count_listeners(rt: &Runtime<impl Host>, job: JobId, task: TaskId)
     let listener = rt.saved.listeners(job).into_iter().find(|it| submitter.is_none_or(|its| its == *it));
     match listener.map(|client| (rt.host.route_to(client).filter(|it| !it.is_guest()), client)) {
         Some((Some(gateway), client)) => Answer::Through(gateway, client),
+        None if receipts::may_submitter_return(rt, job) => Answer::Unknown,
         other => Answer::Count(other.is_some().into()),
     }
 }
 
-pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: TaskId, printed: Printed) {
+pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: TaskId, mut printed: Printed) {
     if rt.me.is_guest() {
-        return rt.host.tell(WorkerId::CLIENT, ToWorker::Print(printed));
+        if receipts::admit(rt, &printed) {
+            rt.host.tell(WorkerId::CLIENT, ToWorker::Print(printed));
+        }
+        return;
     }
     if let Some((owner, parent)) = above(rt, below) {
         return rt.send(owner, Message::Output { job, below: parent, printed });
@@ -96,7 +103,8 @@ pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: Tas
         .or(job.client())
         .filter(|it| it.is_guest())
         .map_or_else(|| rt.saved.listeners(job), |client| vec![client]);
-    if listeners.is_empty() && printed.stream != Stream::Record {
+    receipts::pass_on(rt, job, &mut printed, &listeners);
+    if listeners.is_empty() && printed.stream != Stream::Record && !receipts::may_submitter_return(rt, job) {
         tracing::info!("task {} printed {:?}", printed.task, printed.text);
     }
     for client in listeners {

@@ -63,6 +63,7 @@ pub enum Alarm<A> {
     Jobs,
     SlowSave(JobId),
     Survey(u64),
+    Receipts,
     CancelledJob(JobId),
     /// More of what a worker or a peer held at its end may be released.
     Leftovers,

@@ -4,9 +4,11 @@ See journal/3368-workers-handed-out-the-same-numbers.md.
 """
 
 import contextlib
+import functools
 import itertools
 from collections.abc import Iterator
-from types import ModuleType
+from types import MethodWrapperType, ModuleType
+from typing import Any
 
 from hopstep import _context, _core
 from hopstep._core import Shape
@@ -20,14 +22,25 @@ _new: list[ModuleType] = []
 _taken: set[str] = set()
 
 
+def _count_behind(value: Any) -> "itertools.count[int] | None":
+    """As in `count().__next__` and `partial(next, count())`."""
+    if type(value) is staticmethod:
+        value = value.__func__
+    if type(value) is functools.partial:
+        value = value.args[0] if value.func is next and value.args else value.func
+    if type(value) is MethodWrapperType:
+        value = value.__self__
+    return value if type(value) is itertools.count else None
+
+
 def _counts(module: ModuleType) -> Iterator[tuple[str, "itertools.count[int]"]]:
     """Its globals, and the attributes of the classes that it defines."""
     for name, value in vars(module).copy().items():
         is_class = _core.shape_of(value) == Shape.CLASS and value.__module__ == module.__name__
         inside = [(f"{name}.{key}", it) for key, it in vars(value).items()] if is_class else []
         for path, it in [(name, value), *inside]:
-            if type(it) is itertools.count:
-                yield f"{module.__name__}.{path}", it
+            if count := _count_behind(it):
+                yield f"{module.__name__}.{path}", count
 
 
 def _look() -> None:

@@ -4,6 +4,7 @@ A call's value replaces the actor's only if it has come different from last time
 journal/3901-one-copy-of-a-script-in-an-actor.md.
 """
 
+import functools
 import threading
 import weakref
 from collections import Counter, defaultdict, deque
@@ -85,6 +86,8 @@ def begin(names: dict[str, Any] | None) -> None:
     cloudpickle._function_setstate = _note
 
 
+# The pickles that the actor makes must still name cloudpickle's.
+@functools.wraps(_set_state)
 def _note(function: FunctionType, state: Any) -> None:
     _set_state(function, state)
     if function.__globals__.get("__name__") == "__main__" and _core.is_loading_arguments():

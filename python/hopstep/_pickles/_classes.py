@@ -49,6 +49,8 @@ _CONSTANTS = (str, int, float, bool, bytes, type(None))
 class _Copy:
     turn = -1
     is_clients = False
+    # It came with the task, and not in a value that the task has read.
+    is_given = False
     # The constants that the client gave it.
     sent: dict[str, object] | None = None
     # Who gave it the attributes that it has.
@@ -80,6 +82,7 @@ class Held:
     def take_back(self, cls: type) -> None:
         """As a task begins, if another pickle has given it its attributes."""
         _replace(cls, self.contents[cls], self)
+        _copies[cls].is_given = True
 
 
 def is_by_value(cls: type) -> bool:
@@ -213,7 +216,10 @@ def _find(
         and _copies
         and (found is None or _copies.get(found, _Copy).turn != _core.turns_begun())
     ):
-        found = _namesake_in_task(qualname, origin) or found
+        namesake = _namesake_in_task(qualname, origin)
+        if namesake and not _copies[namesake].is_given:
+            vars(_loading).setdefault("namesakes", set()).add(namesake)
+        found = namesake or found
     if found is None and subscript:
         found = _subscribe(*subscript)
     if found is None and origin and not _core.installed_bundle():
@@ -253,6 +259,9 @@ def _body_of_enum(body: dict[str, Any]) -> dict[str, Any]:
 
 def _fill(cls: type, contents: Contents) -> None:
     copy, held = _copies.get(cls), getattr(_loading, "held", None)
+    if cls in getattr(_loading, "namesakes", ()):
+        _loading.namesakes.remove(cls)
+        _namesakes.bar_differences(cls, contents[0])
     if copy is not None and (
         cls not in held.contents if held else copy.turn != _core.turns_begun()
     ):
@@ -263,6 +272,7 @@ def _fill(cls: type, contents: Contents) -> None:
         newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
         copy.turn = _core.turns_begun()
+        copy.is_given = bool(held) or _core.is_loading_arguments()
         if _context.is_actor:
             _renewals.note(cls, attributes | newer)
         if _context.actors_class and _core.is_loading_arguments():

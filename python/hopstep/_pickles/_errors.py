@@ -7,6 +7,7 @@ import itertools
 import pickle
 import sys
 import traceback
+import types
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -287,6 +288,10 @@ def _as_task_error(original: BaseException) -> BaseException | None:
         make, args, *_ = kind.__reduce__(original)
         error = (both if make is kind else getattr(both, make.__name__))(*args)
         return fill(error, vars(original)) if type(error) is both else None
+    # Unless a subclass has given it one with other arguments.
+    with contextlib.suppress(Exception):
+        if type(kind.__init__) is types.FunctionType:
+            return assemble_native(_also_task_error(kind), *parts(original))
     return None
 
 

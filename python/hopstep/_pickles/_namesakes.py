@@ -12,7 +12,8 @@ import types
 import weakref
 from typing import Any
 
-from hopstep._pickles import _annotations, _constants
+from hopstep._pickles import _annotations, _constants, _renewals
+from hopstep.exceptions import StateError
 
 _PLAIN = (str, float, bool, bytes, type(None))
 
@@ -53,6 +54,27 @@ def own(qualname: str, wanted: Origin, members: list[str]) -> type | None:
 def is_of_another_run(copy: type, wanted: Origin) -> bool:
     run, digest = _origins.get(copy) or wanted
     return run != wanted[0] and digest == wanted[1]
+
+
+def bar_differences(cls: type, others: dict[str, Any]) -> None:
+    """It now stands for two runs' classes. A method whose globals differ would be wrong for one."""
+
+    def barred(name: str) -> Any:
+        def refuse(*args: object, **keywords: object) -> None:
+            raise StateError(
+                f"this task has read objects of {cls.__qualname__} from two runs of a script, and "
+                f"its {name} uses globals that differ between them. Call it in the client, define "
+                "the class in a module, or keep those values in its objects"
+            )
+
+        return refuse
+
+    for name, other in others.items():
+        own = vars(cls).get(name)
+        # Loading the objects may need the special ones.
+        is_needed = name in ("__new__", "__setstate__", "__hash__", "__eq__", "__setattr__")
+        if _method(own) and not is_needed and _renewals.digest(own) != _renewals.digest(other):
+            setattr(cls, name, property(barred(name)) if type(own) is property else barred(name))
 
 
 def _named(qualname: str) -> Any:

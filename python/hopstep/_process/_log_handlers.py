@@ -28,6 +28,7 @@ from hopstep._process._logging import (
     Filters,
     Place,
     Spec,
+    host_of,
     is_file,
     is_plain,
     kind_of,
@@ -135,6 +136,8 @@ class StandIn(logging.StreamHandler[Any]):
         self.copies = _Copies(self, spec.filters)
         self.prints = spec.name in TERMINALS
         self.has_copy = self.prints or _is_near(spec)
+        # It may be the client's machine after a reboot.
+        self.is_namesake = not self.has_copy and _is_near(spec, by_name=True)
         self._copied = functools.cache(functools.partial(_log_spares.load, spec.formatter[1]))
         # The formatters in whose place the client's is used.
         self.outdated: dict[logging.Handler, object] = {self: None}
@@ -171,6 +174,15 @@ def _made(kind: Any, attributes: dict[str, object]) -> logging.Handler:
 _copy_of = functools.lru_cache(64)(lambda data: _made(*_log_spares.load(data)))
 
 
+def _copy_in_use(place: Place) -> bytes | None:
+    """A silent submitter may come back. It is still sent what a copy might keep to itself."""
+    if (data := _core.handler_for_unheard(place)) or not _core.is_submitter_silent():
+        return data
+    data = _core.without_client(lambda: _core.handler_for_unheard(place))
+    stream = data and vars(_copy_of(data)).get("stream")
+    return data if isinstance(stream, io.TextIOWrapper) else None
+
+
 class Appender(StandIn, logging.FileHandler):
     def __init__(self, place: Place, spec: Spec) -> None:
         assert spec.file
@@ -186,8 +198,12 @@ class Appender(StandIn, logging.FileHandler):
             file.write(text)
 
 
-def _is_near(spec: Spec) -> bool:
-    if not spec.file or spec.file[0] != os.uname().nodename:
+def _is_near(spec: Spec, by_name: bool = False) -> bool:
+    """A job that 0.7.0 saved has only the host's name."""
+    if not spec.file:
+        return False
+    host = spec.file[0].partition("\0")[0] if by_name else spec.file[0]
+    if host not in (os.uname().nodename, host_of(spec.name)):
         return False
     path = spec.name if os.path.exists(spec.name) else os.path.dirname(spec.name)
     return os.access(path, os.W_OK)
@@ -267,6 +283,8 @@ class _Way:
         self.text = ""
         self._is_handed_over = step != Step.HANDLERS
         self.places = list[Delivery]()
+        # Those for which a copy could do all that is left.
+        self._given = dict[StandIn, logging.Handler]()
         self._is_sent = self._is_printed = self._is_private = False
 
     def __enter__(self) -> "_Way":
@@ -282,6 +300,7 @@ class _Way:
 
     def give(self, stand_in: StandIn, handler: logging.Handler) -> None:
         if not self._is_handed_over:
+            self._given[stand_in] = handler
             fields, self.handler = vars(self.record).copy(), handler
             try:
                 return self._serve(stand_in, handler)
@@ -300,10 +319,11 @@ class _Way:
         is_here = stand_in.has_copy or (
             is_twin and not (handler in repeated and _core.has_client())
         )
+        is_here = is_here or (stand_in.is_namesake and _core.is_unheard())
         is_bare = spec.subclass and spec.is_separable and not is_twin
         if is_bare and _core.is_in_task() and not _core.has_client():
             return self._serve_copy(stand_in, stand_in.of_subclass)
-        if not is_here and (data := _core.handler_for_unheard(stand_in.place)):
+        if not is_here and (data := _copy_in_use(stand_in.place)):
             whole = _copy_of(data)
             _log_spares.check(data, self.record)
             return self._serve_copy(stand_in, whole)
@@ -374,7 +394,19 @@ class _Way:
     def _send(self, record: logging.LogRecord) -> None:
         if self.places:
             _log_records.send(record, self._step, self.places)
-            self.places, self._is_sent = [], True
+            sent, self.places, self._is_sent = {it.place for it in self.places}, [], True
+            with contextlib.suppress(Exception):
+                if not _core.await_receipt():
+                    _core.without_client(lambda: self._serve_unconfirmed(sent))
+
+    def _serve_unconfirmed(self, sent: set[Place]) -> None:
+        for stand_in in [it for it in self._given if it.place in sent]:
+            handler, outer = self._given.pop(stand_in), self.handler
+            if stand_in.is_namesake or _core.handler_for_unheard(stand_in.place):
+                self.handler = handler
+                with contextlib.suppress(Exception, _ForTheClient):
+                    self._serve(stand_in, handler)
+                self.handler = outer
 
 
 def _hand_over(

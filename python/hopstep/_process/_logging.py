@@ -12,6 +12,7 @@ from types import FunctionType
 from typing import Any, NamedTuple
 
 from hopstep import _core
+from hopstep._files import folder
 from hopstep._process import _log_spares
 
 # A `Spec`, or one of the marks below that stand among a logger's handlers.
@@ -333,5 +334,11 @@ def _file(handler: Any) -> tuple[str, str | None, bool] | None:
             appends = flags & os.O_APPEND or (not stream and "a" in handler.mode)
             is_regular = os.path.isfile(path) or not (stream or os.path.exists(path))
             if appends and is_regular and not re.match("/proc/|/dev/(std|fd)", path):
-                return os.uname().nodename, handler.encoding, hasattr(handler, "doRollover")
+                return host_of(path), handler.encoding, hasattr(handler, "doRollover")
     return None
+
+
+def host_of(path: str) -> str:
+    """The host's name, and then what tells a container or a clone that has that name from it."""
+    start = folder.describe(os.path.dirname(os.path.realpath(path)))
+    return f"{os.uname().nodename}\0{start and (start.place, start.boot)}"

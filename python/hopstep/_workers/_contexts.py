@@ -29,13 +29,18 @@ _MOST_NOTES = 100
 _Variables = dict[Any, Any]
 
 
+def _thread() -> object:
+    """Idents are used again, and so is the `Thread` of one that Python has not started."""
+    return vars(_this_thread).setdefault("mark", object())
+
+
 class _Change:
     """A variable's new value, or some new items of its dict."""
 
     def __init__(self, variable: Any, value: Any, is_whole: bool, is_held: bool = False) -> None:
         self.variable, self.value, self.is_whole = variable, value, is_whole
-        # Idents are used again. `is_held` says that this thread's own context has it already.
-        self.thread, self.is_held = threading.current_thread(), is_held
+        # `is_held` says that this thread's own context has it already.
+        self.thread, self.is_held = _thread(), is_held
 
     @functools.cached_property
     def _for_others(self) -> Any:
@@ -45,7 +50,7 @@ class _Change:
         return self.value if len(items) == len(self.value) else items
 
     def apply(self) -> None:
-        value = self.value if self.thread is threading.current_thread() else self._for_others
+        value = self.value if self.thread is _thread() else self._for_others
         if self.variable is _DECIMAL:
             # Copies of this context share the old one.
             decimal = sys.modules["_decimal"]
@@ -79,7 +84,7 @@ class _Task:
     """Or an actor's call. It has run an import or a set-up."""
 
     def __init__(self, first: Context, own: Context) -> None:
-        self.first, self.own, self.thread = first, own, threading.current_thread()
+        self.first, self.own, self.thread = first, own, _thread()
         # Each variable's values before and after such code.
         self.notes: dict[Any, deque[tuple[Any, Any]]] = {}
         # The `decimal` context that a set-up has been given, and its fields at that time.
@@ -223,7 +228,7 @@ def end(first: Context, is_held: bool = False) -> bool:
 def apply_kept(start: int) -> int:
     """Gives the next start."""
     for it in (due := _kept[start:]):
-        if not (it.is_held and it.thread is threading.current_thread()):
+        if not (it.is_held and it.thread is _thread()):
             it.apply()
     return start + len(due)
 

@@ -324,6 +324,7 @@ pub fn before_request(py: Python<'_>, message: &FromWorker) -> PyResult<()> {
                 | Question::WasCancelled(_)
                 | Question::Listeners(..)
                 | Question::IsConnected(_)
+                | Question::Receipt { .. }
                 | Question::Tapes(_)
         ),
         _ => false,

@@ -2,6 +2,7 @@
 //!
 //! They go with the job's function, and so cost no new worker. See journal/2560-a-saved-jobs-records.md.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -14,22 +15,30 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 
-use super::HAS_FILTERS;
+use super::{HAS_FILTERS, spool};
 use crate::imported;
 use crate::link::Caller;
 use crate::state::stored::State;
 use crate::surveys::Asker;
-use crate::worker::output;
+use crate::worker::{mailbox, output};
 
 /// A client that has come since then would only take the copies' work over.
 const UNHEARD_FOR: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// Long enough for the job to get another owner, and its submitter another gateway.
+const RECEIPT_WITHIN: Duration = Duration::from_secs(10);
 
 /// The context variables and thread-locals that the script's logging holds. In a worker, their copies, by the same numbers.
 static VARIABLES: Mutex<Vec<(usize, Py<PyAny>)>> = Mutex::new(Vec::new());
 /// In a worker: the handlers' pickles by their places, and the pickle of the variables' values.
 static GIVEN: Mutex<Option<(Py<PyDict>, Py<PyBytes>)>> = Mutex::new(None);
 static UNHEARD: Mutex<Option<(JobId, Instant)>> = Mutex::new(None);
+/// The job whose last receipt did not come in time.
+static SILENT: Mutex<Option<JobId>> = Mutex::new(None);
+
+thread_local! {
+    static IS_WITHOUT_CLIENT: Cell<bool> = const { Cell::new(false) };
+}
 
 fn variables(py: Python<'_>) -> Vec<(usize, Bound<'_, PyAny>)> {
     VARIABLES.lock().iter().map(|(number, it)| (*number, it.bind(py).clone())).collect()
@@ -163,14 +172,50 @@ pub fn enter_log_variables(py: Python<'_>, only_if_unheard: bool) -> PyResult<bo
     Ok(true)
 }
 
+/// In a worker: false if a saved job's submitter has not confirmed the records that this task has sent.
+#[pyfunction]
+pub fn await_receipt(py: Python<'_>) -> PyResult<bool> {
+    #[cfg(feature = "debugger")]
+    if hopstep_tracer::in_sandbox() {
+        return Ok(true);
+    }
+    let attempt = output::live_attempt().filter(|(_, it)| it.job.client().is_none());
+    let Some((_, attempt)) = attempt.filter(|_| spool::of_parent().is_none()) else { return Ok(true) };
+    let call = mailbox::with_current_call(py, |it| it.is_makers.then_some(it.ticket)).flatten();
+    // A frozen submitter holds a task up only once.
+    let waits = *SILENT.lock() != Some(attempt.job);
+    let question = Question::Receipt { ticket: call.unwrap_or(attempt.ticket), waits };
+    let survey = Survey { question, asks_nodes: false, clients: Vec::new(), within: RECEIPT_WITHIN };
+    let answer = Asker(py, Caller::here(py)?).survey(survey)?.pop().and_then(|it| it.answer);
+    *SILENT.lock() = (!matches!(answer, Some(Answer::Count(_)))).then_some(attempt.job);
+    Ok(matches!(answer, Some(Answer::Count(1))))
+}
+
+/// In a worker: whether the last receipt that was due has still not come.
+#[pyfunction]
+pub fn is_submitter_silent(py: Python<'_>) -> PyResult<bool> {
+    let is_silent = || saved_job().is_some_and(|it| *SILENT.lock() == Some(it));
+    Ok(is_silent() && !await_receipt(py)? && is_silent())
+}
+
+/// In a worker: calls it as though the submitter had gone.
+#[pyfunction]
+pub fn without_client<'py>(work: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let (outer, outcome) = (IS_WITHOUT_CLIENT.replace(true), work.call0());
+    IS_WITHOUT_CLIENT.set(outer);
+    outcome
+}
+
 /// It asks along the way that a record takes. Where that is not known, the record is sent.
-fn is_unheard(py: Python<'_>) -> PyResult<bool> {
+#[pyfunction]
+pub fn is_unheard(py: Python<'_>) -> PyResult<bool> {
     #[cfg(feature = "debugger")]
     if hopstep_tracer::in_sandbox() {
         return Ok(false);
     }
     let Some(job) = saved_job() else { return Ok(false) };
-    if UNHEARD.lock().is_some_and(|it| it.0 == job && it.1.elapsed() < UNHEARD_FOR) {
+    if IS_WITHOUT_CLIENT.get() || UNHEARD.lock().is_some_and(|it| it.0 == job && it.1.elapsed() < UNHEARD_FOR)
+    {
         return Ok(true);
     }
     let mut asker = Asker(py, Caller::here(py)?);

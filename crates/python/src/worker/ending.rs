@@ -195,3 +195,9 @@ pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` takes no pointer and runs no handler.
     unsafe { libc::_exit(code) }
 }
+
+/// The running task has left something that a later one must not find.
+#[pyfunction]
+pub fn leave_after_task() {
+    Worker::get().inspect(|it| it.leave_unless(|| false));
+}

@@ -136,6 +136,6 @@ pub fn tell_client(rt: &mut Runtime<impl Host>, job: JobId, task: TaskId, text: 
         rt,
         job,
         task,
-        Printed { task, node: rt.name.clone(), stream: Stream::Stderr, text },
+        Printed { task, node: rt.name.clone(), stream: Stream::Stderr, text, numbered: None },
     );
 }

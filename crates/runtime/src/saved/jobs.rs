@@ -107,6 +107,7 @@ pub struct Running<A: Records> {
     pub user: String,
     is_user_known: bool,
     pub has_changed_owner: bool,
+    pub taken_over: Option<Duration>,
     /// The store would count its deadline for its next owner, from its submit.
     has_saved_start: bool,
     pub debug: A::Job,
@@ -609,7 +610,8 @@ pub(super) fn explain_wait(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId
         && told.insert(peer)
     {
         let text = format!("hopstep: {notice}\n");
-        let printed = Printed { task: job.0, node: rt.name.clone(), stream: Stream::Stderr, text };
+        let printed =
+            Printed { task: job.0, node: rt.name.clone(), stream: Stream::Stderr, text, numbered: None };
         rt.send(peer, Message::Output { job, below: job.0, printed });
     }
 }
@@ -677,6 +679,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
     });
     running.submitter = submitter.as_ref().map(|it| it.peer);
     running.has_changed_owner = takeovers > 0;
+    running.taken_over = (takeovers > 0).then_some(rt.now);
     running.has_saved_start = saved.call.options.deadline.is_some() && saved.marker.is_none();
     running.succession.is_open = takeovers > 0 && !is_cancelled;
     (running.user, running.is_user_known) = (saved.user, is_user_known);

@@ -10,7 +10,8 @@ mod usage;
 pub use self::accounts::{note_only_attempt, note_unaccounted, note_unbroken};
 pub use self::cancel::CancelledJobs;
 pub use self::questions::{
-    Surveys, begin_survey, end_survey, has_inherited, on_survey, paused_job, permits, surveys_lost_peer,
+    Surveys, begin_survey, end_survey, has_inherited, on_survey, paused_job, permits, send_survey,
+    surveys_lost_peer,
 };
 pub use self::stacks::{StackOrder, on_stacks, read_stacks};
 pub use self::unheard::{note_fate, note_inherited, note_silence};

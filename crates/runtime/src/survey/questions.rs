@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::{accounts, cancel, stacks, unheard, usage};
 use crate::agent::{DebugAttempt, DebugTask};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, actors, agent, requests, saved, workers};
+use crate::{Host, Runtime, actors, agent, receipts, requests, saved, workers};
 
 /// No credential has a longer name.
 const MAX_USER_BYTES: usize = 64;
@@ -56,7 +56,7 @@ pub fn begin_survey(
     let id = rt.next_serial();
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
     let own = match survey.question {
-        Question::WasCancelled(_) | Question::MayRead(_) => Some(rt.me),
+        Question::WasCancelled(_) | Question::MayRead(_) | Question::Receipt { .. } => Some(rt.me),
         Question::NoteCancel { .. }
         | Question::StoreCancel { .. }
         | Question::JobOfKey(_)
@@ -99,7 +99,7 @@ fn send_to_nodes(rt: &mut Runtime<impl Host>, message: SurveyMessage) {
     nodes.into_iter().for_each(|node| send_survey(rt, node, message.clone()));
 }
 
-pub(super) fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
+pub fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
     rt.send(to, Message::Survey(Box::new(message)));
 }
 
@@ -107,6 +107,9 @@ pub(super) fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: Surv
 pub fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessage) {
     match message {
         SurveyMessage::Answer { id, answer } => take_survey_answer(rt, id, from, Some(answer)),
+        SurveyMessage::Receipt { ticket, next, is_heard } => {
+            receipts::take_receipt(rt, from, ticket, next, is_heard)
+        }
         SurveyMessage::Ask { id, question: Question::Inherit, .. } if !rt.me.is_guest() => {
             answer_after(rt, (from, id), JobRequest::Inherit)
         }
@@ -153,6 +156,10 @@ fn answer_question(
         Question::Stacks(id) => stacks::order_stacks(rt, asker, id, reply_to)?,
         Question::Actors => Answer::Actors(actors::list(rt, asker)),
         Question::Listeners(job, task) => crate::output::count_listeners(rt, job, task.unwrap_or(job.0)),
+        Question::Receipt { ticket, waits } if reply_to.0 == rt.me => {
+            receipts::ask_receipt(rt, ticket, reply_to.1, waits)?
+        }
+        Question::Receipt { .. } => Answer::Unknown,
         Question::IsConnected(client) => Answer::Count(rt.host.is_gateway_of(client).into()),
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
         Question::Failures { bytes, filter } => {
