@@ -48,6 +48,12 @@ We ran 117 small programs, each against what its fixed version gives. The first 
 
 At the end none was wrong, and one ordinary fix was refused: to a dataclass that also has a default from a variable that the node lacks.
 
+## A second net
+
+A model tester then broke it with fixes that the old signs had refused: a `raise` in a callee, a `return` below the write, an `except` clause, a property's setter. Control flows in more ways than the statements' guards showed.
+So a client's value is now also refused if edited code can run beside a statement that writes it, or if the client saw it change and no statement is known to write it.
+A function that the client reached only by `getattr` or `singledispatch` is still missed, and so is a `mock.patch` to the old default, and a logger's level.
+
 ## Cost, and what is left
 
 Reading takes 6 s for a program of 40,000 lines, in the process that asks. A launch pays nothing.

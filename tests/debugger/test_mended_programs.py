@@ -313,6 +313,22 @@ REFUSED = {
         [("'old'", "fees.FEE")],
         "the fix uses fees.FEE",
     ),
+    "a check below the client's write": (
+        {
+            "desk.py": desk("T", "T = []\ndef load():\n    T.append(1)\n    assert T[20:]"),
+            "main.py": main(after="try: desk.load()\nexcept AssertionError: pass"),
+        },
+        [("20", "0")],
+        "made its desk.T",
+    ),
+    "a write that no text shows": (
+        {
+            "desk.py": desk("T", "T, VAT = [], 20\nadd = T.append"),
+            "main.py": main(after="desk.add(desk.VAT)"),
+        },
+        [("20", "25")],
+        "changed desk.T",
+    ),
     "a script that a task runs": (
         {"bin/fee.py": "print(1800)", "desk.py": desk("'python bin/fee.py'")},
         [("1800", "180")],

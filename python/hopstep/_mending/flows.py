@@ -99,6 +99,8 @@ class Flows:
         names = ((it, node) for it in statements for node in it.nodes() if type(node) is ast.Name)
         assigned = {it.scope.stored(node.id) for it, node in names if type(node.ctx) is ast.Store}
         # `rates.VAT` does not depend on all of `rates`, unless that name may be an object's too.
+        sources = dict(renamed)
+        assigned |= {f".{name}" for name, source in renamed if sources[name] != source}
         self.modules = modules_ - assigned - self.defined
         self._libraries = {
             variable: _package(it)
@@ -459,8 +461,8 @@ class Flows:
             through |= self._heads(scope, node := node.value)
         owners, library = self._heads(scope, owner), self._library_of(scope, owner)
         self.stores.append(Store(statement, owners, through, step, library))
-        # Its class may have a `__setitem__`.
-        self.addressed[statement] |= owners
+        # Its class may have a `__setitem__`, or a property.
+        self.addressed[statement] |= owners | ({step} & self.defined)
         given: tuple[set[Node], set[Node]] = {(VALUE, statement)}, {(CODE, statement)}
         self._calls.append(_Call(statement, owners, set(), {"*": given}))
 

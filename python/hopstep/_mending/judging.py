@@ -125,11 +125,14 @@ class Judge:
                 return Owner.FIX, None
             if not is_steady:
                 return Owner.NOBODY, None
-        problem = None
+        # A function gets its new code.
+        problem, is_data = None, not theirs or theirs.code is None
         if is_fixed or (self._order.is_blind and is_affected):
             problem = f"the fix changes {name}, and the client had a value of its own there"
-        elif stale := [it for it in clients if it.is_affected]:
+        elif stale := [it for it in clients if it.is_affected or (it.is_near_edit and is_data)]:
             problem = _stale(path, stale[0])
+        elif is_seen and is_data and not (at or others) and ".__" not in name:
+            problem = f"the client has changed {name} in a way that the text does not show"
         elif (
             is_affected
             and not is_seen

@@ -28,6 +28,8 @@ class Write(NamedTuple):
     is_affected: bool
     is_of_process: bool
     is_from_outside: bool
+    # Edited code can run beside it, and so decide in any way how often it runs.
+    is_near_edit: bool
 
 
 class Reach(NamedTuple):

@@ -57,6 +57,8 @@ class Program:
                 self._methods[method.outer.variable].add(method.key)
                 if method.variable[:3] == ".__" and not method.is_constructor:
                     self._methods[f"{method.outer.variable}()"].add(method.key)
+        functions = (it.scope.function for it in self._edited if not _is_remote(it))
+        self._edited_functions, self._near = {it.key for it in functions if it}, dict[str, bool]()
         self._callees: dict[str, set[str]] = {}
         self._remote = {it for it in self._all if _is_remote(it)}
         flows.link_calls(set[Statement]().union(*self._runners({*texts}).values()))
@@ -321,7 +323,21 @@ class Program:
             node in self._affected,
             node in of_process,
             node in outside,
+            by != IMPORT and self._is_near_edit(statement),
         )
+
+    def _is_near_edit(self, statement: Statement) -> bool:
+        """In the script, which also launches the job, only the statement itself counts."""
+        function, node = statement.scope.function, statement.node
+        # A handler's count of its calls must not bar a fix of what it calls.
+        if isinstance(node, ast.AugAssign) and isinstance(node.value, ast.Constant):
+            return False
+        if not function or statement.scope.module == MAIN:
+            return not self._edited_functions.isdisjoint(self._called_by([statement]))
+        if (key := function.key) not in self._near:
+            called = {key, *self._called_by(self._body(key))}
+            self._near[key] = not self._edited_functions.isdisjoint(called)
+        return self._near[key]
 
     def _line(self, statement: Statement) -> str:
         file = self._texts[statement.scope.module][0].rpartition("/")[2]

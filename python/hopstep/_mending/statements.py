@@ -170,6 +170,8 @@ def _parts(node: ast.stmt) -> list[ast.AST]:
     if isinstance(node, ast.Match):
         cases = [it for case in node.cases for it in (case.pattern, case.guard) if it]
         return [node.subject, *cases]
+    if isinstance(node, ast.Try | ast.TryStar):
+        return [it.type for it in node.handlers if it.type]
     if not list(_blocks(node)):
         return [node]
     inner = ast.stmt | ast.ExceptHandler
