@@ -21,7 +21,7 @@ thread_local! {
 
 /// Peers refuse each other unless this is equal. Raise it in any release that changes a message. The marker's
 /// field changes the encoding too.
-pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/14+debugger" } else { "hopstep/14" };
+pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/15+debugger" } else { "hopstep/15" };
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
