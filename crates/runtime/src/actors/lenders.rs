@@ -31,7 +31,7 @@ pub fn note_read_by_instance(rt: &mut Runtime<impl Host>, read: Vec<ObjectId>) {
     for id in read {
         let client = rt.objects.other_owner(id).filter(|it| it.is_guest() && rt.host.route_to(*it).is_some());
         let lender = rt.objects.get(&id).map(|it| it.owner).filter(|it| *it != rt.me && !it.is_guest());
-        lender.zip(client).into_iter().for_each(|(lender, client)| objects::turn(rt, id, lender, client));
+        lender.zip(client).into_iter().for_each(|(lender, client)| turn(rt, id, lender, client));
     }
 }
 
@@ -66,6 +66,14 @@ pub(super) fn turn_to_client(
         }
         // It cannot turn while the value is on its way.
         objects::name_other_owner(rt, id, lender, client);
-        objects::turn(rt, id, lender, client);
+        turn(rt, id, lender, client);
+    }
+}
+
+/// The lender may forget a handle once it is repaid, so the client is asked where the actor is.
+fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, lender: PeerId, client: PeerId) {
+    objects::turn(rt, id, lender, client);
+    if rt.actors.routes.contains_key(&id.0) {
+        rt.actors.changed.insert(id.0);
     }
 }

@@ -542,7 +542,7 @@ fn actors_keep_their_promises() {
 
 #[test]
 fn refs_that_pass_through_actors_keep_their_values() {
-    run_seeds(FIRST_RICH..FIRST_RICH + 1000, &TRIED_IF_RICH);
+    run_seeds((0..1000).chain([9554, 18243]).map(|seed| FIRST_RICH + seed), &TRIED_IF_RICH);
 }
 
 #[test]
