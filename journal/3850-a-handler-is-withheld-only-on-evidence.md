@@ -34,6 +34,14 @@ Subject: Code, files and packages
 
 **Measured.** The tester's eight scripts pass. So do 15 programs that were written afterwards: seven whose handler would put an old value back through an engine, an ORM, a driver or Redis that tasks also use, and eight with a signal, a generator, a compressor, a template, pandas and the like. The 35 programs of 3362's trial end as before.
 
+**A second tester's seven finds,** in its first 15 minutes, all mended.
+
+| rows were lost | an old value came back |
+|---|---|
+| The handler used a relative import, a session's cookies, a worker's own SQLite file, a metaclass, `cachetools` or a module's `__getattr__`. The walk follows each now. These were gaps of 3362 too | A needless doubt ran the handler: `os.environ`, `getattr` with a constant, a plain `object()`, and SQLAlchemy's `Table`. Variables are now compared, the constant is a name, and the rest are on the list. `getattr` and `object()` were this change's own faults |
+
+So a doubt is not free, and the walk is evidence but no proof. Both kinds of fault are likely to remain.
+
 **Cost.** Two walks of at most 5,500 objects for each handler round each outermost import, one at the exit, and up to three statements for each connection to PostgreSQL. A task pays only for the program's own data, as before.
 
 **Left.** A handler that runs for a doubt can repeat its work, or put an old copy back through a client that is not listed and that tasks have used. A library's object with no length, such as a workbook, now makes the handler run where the task used to raise. Rows in a native library's own globals, or further than the walk goes, are lost with only the line in the node's log.

@@ -68,6 +68,16 @@ ENGINE = sqlalchemy.create_engine(f"sqlite:///{PARTS}/db")
 def f():
     with ENGINE.connect() as it: it.execute(sqlalchemy.text("select 1"))
 atexit.register(lambda: f() or emit("end"))""",
+    "by a variable, `getattr` and a sentinel": """
+MISSING = object()
+atexit.register(lambda: emit(os.getenv("NO", getattr(MISSING, "word", "end"))))""",
+    "beside a table that tasks use": """
+import sqlalchemy
+TABLE = sqlalchemy.Table("end", sqlalchemy.MetaData(), sqlalchemy.Column("a", sqlalchemy.Integer))
+def f():
+    with sqlalchemy.create_engine("sqlite://").begin() as it:
+        TABLE.create(it), it.execute(TABLE.select()).all()
+atexit.register(lambda: emit(TABLE.name))""",
     "through a library's function": """
 import numpy
 def f(): numpy.array_str(numpy.ones(1))
@@ -114,6 +124,15 @@ LEFT = {
     ),
     "a function's attribute": (
         "def f(): f.rows.append('row')\nf.rows = []\natexit.register(lambda: emit(*f.rows))",
+        "m.atexit",
+    ),
+    "a constant's `getattr`": (
+        "class Book: rows = ROWS\natexit.register(lambda: emit(*getattr(Book, 'rows')))",
+        "m.atexit",
+    ),
+    "a module's `__getattr__`": (
+        "import m\ndef __getattr__(name):\n    if name == 'rows': return ROWS\n"
+        "    raise AttributeError(name)\natexit.register(lambda: emit(*m.rows))",
         "m.atexit",
     ),
     "a private global": ("__rows = ROWS\natexit.register(lambda: emit(*__rows))", "m.atexit"),
@@ -187,6 +206,33 @@ import sched
 (LATER := sched.scheduler()).enter(0, 0, lambda: emit(*ROWS))
 atexit.register(lambda: LATER.run(False))
 def f(): ROWS.append("row")""",
+    "a variable has the row": """
+atexit.register(lambda: emit(os.getenv("ROW", "")))
+def f(): os.environ["ROW"] = 'row'""",
+    "a session has the cookie": """
+import requests
+SESSION = requests.Session()
+atexit.register(lambda: emit(*SESSION.cookies.keys()))
+def f(): SESSION.cookies.set("row", "a")""",
+    "its own database has the row": """
+import sqlite3
+DB = sqlite3.connect(PARTS / os.urandom(8).hex(), isolation_level=None)
+DB.execute("create table t (row)")
+atexit.register(lambda: emit(*(it[0] for it in DB.execute("select * from t"))))
+def f(): DB.execute("insert into t values ('row')")""",
+    "a singleton has the row": """
+class One(type):
+    made = {}
+    def __call__(cls): return cls.made.setdefault(cls, [])
+class Book(metaclass=One): pass
+atexit.register(lambda: emit(*Book()))
+def f(): Book().append("row")""",
+    "a library's cache has the row": """
+import cachetools
+@cachetools.cached({})
+def rows(): return []
+atexit.register(lambda: emit(*rows()))
+def f(): rows().append("row")""",
     "a flag is set": """
 IS_USED = False
 atexit.register(lambda: IS_USED and emit("row"))
@@ -272,3 +318,11 @@ for it in range(8):
     assert hopstep.get(hopstep.remote(m.f).remote()) == m.f()
 """
     assert run(module, script) == "client r7"
+
+
+def test_a_handler_reaches_what_it_imports_by_a_relative_name(run, write_script):
+    write_script("", "app/__init__.py"), write_script("ROWS = []", "app/buffer.py")
+    ending = "import atexit\n@atexit.register\ndef save():\n    from .buffer import ROWS\n"
+    write_script(ending + "    open('/dev/null', 'w').writelines(ROWS)", "app/ending.py")
+    module = "from app import buffer, ending\ndef f(): buffer.ROWS.append('row')"
+    assert run(module) == "app.ending.save client"

@@ -27,8 +27,10 @@ from hopstep._modules._fingerprint import fingerprint
 
 _MOST_OBJECTS = 5000
 _MOST_OF_LIBRARIES = 500
-# Each of these very classes keeps nothing for later, but in the connections that it has.
-_CHANNELS = """_thread.RLock _thread.lock logging.Logger logging.RootLogger loguru._logger.Logger
+# Each of these very classes keeps nothing for later, but in its connections and its attributes.
+_CHANNELS = """_struct.Struct builtins.object sqlalchemy.sql.schema.Column
+    sqlalchemy.sql.schema.MetaData sqlalchemy.sql.schema.Table
+    _thread.RLock _thread.lock logging.Logger logging.RootLogger loguru._logger.Logger
     psycopg2.pool.SimpleConnectionPool psycopg2.pool.ThreadedConnectionPool re.Pattern
     redis.client.Redis requests.sessions.Session httpx.Client sqlalchemy.engine.base.Engine"""
 _CODE = type, ModuleType, FunctionType, FrameType
@@ -55,12 +57,12 @@ def _connections_in(channel: object) -> Iterable[object]:
                 due += filter(gc.is_tracked, gc.get_referents(value))
 
 
-def _has_only_files(database: Any) -> bool:
-    """And so nothing in memory, nor a temporary table."""
+def _files_of(database: Any) -> list[str]:
+    """An empty path is for what it has in memory, or in temporary tables."""
     sqlite3 = sys.modules["sqlite3"]
     with contextlib.suppress(sqlite3.Error):
-        return all(it[-1] for it in sqlite3.Cursor(database).execute("pragma database_list"))
-    return False
+        return [it[-1] for it in sqlite3.Cursor(database).execute("pragma database_list")]
+    return [""]
 
 
 class Hidden:
@@ -131,13 +133,14 @@ class Hidden:
         if f"{kind.__module__}.{kind.__qualname__}" in _CHANNELS.split():
             for it in _connections_in(value) if re.search("Pool|Engine", kind.__name__) else ():
                 self._note_connection(it)
-            return ()
+            return self._of_channel(value)
         if _is_connection(value):
             self._note_connection(value)
             return ()
         if hasattr(kind, "execute") and hasattr(kind, "fetchone"):
             return (getattr(value, "connection", None),)
-        if hasattr(kind, "__get__") and not hasattr(value, "__self__"):
+        is_wrapper = callable(value) and not _is_native(kind)
+        if hasattr(kind, "__get__") and not (is_wrapper or hasattr(value, "__self__")):
             return [it for it in _core.variables_of(value).values() if type(it) is FunctionType]
         if callable(value) and _is_native(kind):
             self.has_native_code = True
@@ -154,6 +157,16 @@ class Hidden:
         self.is_partial |= (is_sealed and not is_known) or isinstance(value, socket.socket)
         return *held, *[kind] * _core.is_own(kind)
 
+    def _of_channel(self, channel: Any) -> Iterable[object]:
+        """Only a client's attributes that the handler names, such as its cookies."""
+        variables = _core.variables_of(channel)
+        if type(channel).__name__ == "Engine":
+            self.paths.add(str(channel.url.database))
+        is_client = type(channel).__name__ in ("Client", "Session")
+        return [
+            it for name, it in variables.items() if is_client and name.lstrip("_") in self._names
+        ]
+
     def _of_file(self, file: Any) -> Iterable[object]:
         """What a task has written to it is flushed as the worker ends."""
         with contextlib.suppress(ValueError):
@@ -166,7 +179,8 @@ class Hidden:
         if _connections.is_a_database(connection):
             with contextlib.suppress(connection.ProgrammingError):
                 self.is_partial |= connection.in_transaction
-                if (changes := connection.total_changes) and not _has_only_files(connection):
+                self.paths.update(filter(None, files := _files_of(connection)))
+                if (changes := connection.total_changes) and not all(files):
                     self.digest.append(changes)
         elif postgres.can_ask(connection):
             self.servers.append(connection)

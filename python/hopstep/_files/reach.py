@@ -7,6 +7,7 @@ hold, and the same for each of the program's functions among those.
 import ast
 import functools
 import io
+import os
 import sys
 from collections.abc import Iterable, Iterator
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
@@ -21,7 +22,7 @@ from hopstep._modules._fingerprint import fingerprint
 
 # Code with one of these may get data by no global's name.
 _BYWAYS = (
-    "__dict__ __globals__ __import__ __subclasses__ attrgetter environ eval exec gc getattr getenv "
+    "__dict__ __globals__ __import__ __subclasses__ attrgetter eval exec gc getattr "
     "globals handlers import_module methodcaller modules vars"
 )
 # Python calls none of these on an object of which code only takes attributes.
@@ -43,6 +44,17 @@ def _used_whole(code: CodeType) -> frozenset[str]:
     parts |= {it.test for it in nodes if type(it) is ast.If}
     used = [it for it in nodes if type(it) in (ast.Name, ast.Attribute) and it not in parts]
     return frozenset(vars(it).get("id") or vars(it)["attr"] for it in used)
+
+
+@functools.cache
+def _names_read(code: CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """With those that it gives to `getattr` as constants, and then those alone."""
+    nodes = [each for it in closers.bodies(code) for each in ast.walk(it)]
+    uses = [it for it in nodes if type(it) is ast.Name and it.id == "getattr"]
+    given = [it.args[1:2] for it in nodes if type(it) is ast.Call and it.func in uses]
+    constants = [str(it[0].value) for it in given if it and type(it[0]) is ast.Constant]
+    known = {"getattr"} if uses and len(uses) == len(constants) else set()
+    return names_of(code) - known | {*constants}, frozenset(constants)
 
 
 def _is_special(name: str) -> bool:
@@ -95,6 +107,8 @@ class Reach:
                 inside = [each for it in others for each in self._inside(it, found)]
                 due = [each for name, it in inside for each in self._opened(name, it, found, seen)]
             if count == len(self.names) + len(self._whole):
+                if not self.names.isdisjoint(("environ", "getenv")):
+                    found.doubtful.append(os.environb.copy())
                 return found
 
     def _opened(
@@ -138,10 +152,15 @@ class Reach:
         """What it holds, each with its name if it has one."""
         shape, variables = _core.shape_of(value), _core.variables_of(value).copy()
         if issubclass(type(value), ModuleType):
-            return () if is_standard(variables.get("__name__")) else self._named(variables)
+            if is_standard(variables.get("__name__")):
+                return ()
+            getter = variables.get("__getattr__")
+            return *self._named(variables), *[("", getter)] * bool(getter and _core.is_own(getter))
         if shape == Shape.FUNCTION and _core.is_own(value):
             return *self._of_function(value), *self._named(variables)
         if shape == Shape.CLASS:
+            # A singleton's first use changes what its metaclass has.
+            found.doubtful.extend([type(value)] * _core.is_own(type(value)))
             special = [it for name, it in variables.items() if _is_special(name) and callable(it)]
             return *self._named(variables), *(("", it) for it in (*special, *value.__bases__))
         if shape in (Shape.FUNCTION, Shape.WRAPPER):
@@ -169,11 +188,16 @@ class Reach:
     def _of_function(self, function: FunctionType) -> Iterable[tuple[str, object]]:
         self.functions.append(function)
         code, space = set_ups.code_of(function), function.__globals__
-        self.names |= (names := names_of(code))
-        self._whole |= _used_whole(code)
+        names, by_text = _names_read(code)
+        self.names |= names
+        self._whole |= _used_whole(code) | by_text
         named = {it: space.get(it, sys.modules.get(it)) for it in names}
         held = function.__closure__, function.__defaults__, function.__kwdefaults__
-        return *self._named(named), *(("", it) for it in held)
+        # Any of those may be what a relative import names.
+        parts = str(space.get("__package__") or "").split(".")
+        near = [f"{'.'.join(parts[:at])}.{it}" for at in range(1, len(parts) + 1) for it in names]
+        modules = filter(None, (sys.modules.get(it.rstrip(".")) for it in sorted(near)))
+        return *self._named(named), *(("", it) for it in (*held, *modules))
 
 
 def _contents(value: Any) -> object:
