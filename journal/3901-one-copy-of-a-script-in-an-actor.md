@@ -27,3 +27,5 @@ Python cannot assign `__globals__`, so `set_globals` writes that field, after ch
 **Tests.** `tests/runtime/test_actor_arguments.py`.
 
 **My mistake.** To see a task's pickles too, an actor replaces cloudpickle's function that fills a function. Every pickle that the actor made then named hopstep's, and its readers kept those functions for ever. The replacement now has the original's name.
+
+**Two regressions,** found by a model tester. The digest left out a function's attributes, and the globals of functions inside data. So a helper kept an old attribute, and calls that overlapped got the first one's rate through a dict of rules. It now has both.

@@ -147,8 +147,12 @@ PROGRAMS = {
     for rate in 1, 2, 3:
         refs.append(together.run.remote(lambda: price()))
     print(*hopstep.get(refs))
+    RULES, refs = {"price": price}, []
+    for rate in 4, 5, 6:
+        refs.append(together.run.remote(lambda: RULES["price"]()))
+    print(*hopstep.get(refs))
     """,
-        "10 20 30",
+        "10 20 30 40 50 60",
     ),
     "an actor's own use of cloudpickle": (
         """
@@ -166,8 +170,10 @@ PROGRAMS = {
         print(run(lambda: rules[0]()))
     for rule in [lambda it=it: it for it in "cd"]:
         print(run(lambda: rule()))
+    for rule.mark in "ef":
+        print(run(lambda: rule.mark))
     """,
-        "2 3 a b c d",
+        "2 3 a b c d e f",
     ),
 }
 

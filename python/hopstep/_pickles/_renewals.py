@@ -88,18 +88,20 @@ def _digest(value: Any, seen: set[int]) -> object:
     elif type(value) is property:
         value = value.fget
     elif type(value) is _CACHED:
-        value = value.__wrapped__
+        added = {k: v for k, v in vars(value).items() if k[:2] != "__" and k != "cache_parameters"}
+        return _digest(value.__wrapped__, seen), [_digest(it, seen) for it in added.values()]
     if isinstance(value, type | ModuleType):
         return id(value)
     if type(value) is not FunctionType:
-        return _digest_data(value)
+        return _digest_data(value, seen)
     names = value.__globals__
     if id(value) in seen or names.get("__name__") != "__main__":
         return value.__code__
     seen.add(id(value))
     used = [_digest(names[it], seen) for it in names_in(value.__code__) if it in names]
     cells = [it for cell in value.__closure__ or () for it in gc.get_referents(cell)]
-    held = [_digest(it, seen) for it in (value.__defaults__, value.__kwdefaults__, *cells)]
+    own = value.__defaults__, value.__kwdefaults__, {**vars(value)}, *cells
+    held = [_digest(it, seen) for it in own]
     return value.__code__, held, used
 
 
@@ -108,7 +110,7 @@ class _BuiltIn(pickle.Pickler):
         raise ValueError("it is not built-in data")
 
 
-def _digest_data(value: object) -> object:
+def _digest_data(value: object, seen: set[int]) -> object:
     pickler = _BuiltIn(file := io.BytesIO(), 5)
     # A memo would show which equal strings are one object.
     pickler.fast = True
@@ -122,7 +124,7 @@ def _digest_data(value: object) -> object:
     for part in parts:
         if not is_code(part) and len(parts) < _MOST_PARTS:
             parts += gc.get_referents(part)[:_MOST_PARTS]
-    codes = {it.__code__ for it in parts if type(it) is FunctionType}
+    codes = [_digest(it, seen) for it in parts if type(it) in (FunctionType, _CACHED)]
     found = _core.load_apart(lambda: fingerprint(value))
     return found and (found, codes)
 
