@@ -29,3 +29,5 @@ Python cannot assign `__globals__`, so `set_globals` writes that field, after ch
 **My mistake.** To see a task's pickles too, an actor replaces cloudpickle's function that fills a function. Every pickle that the actor made then named hopstep's, and its readers kept those functions for ever. The replacement now has the original's name.
 
 **Two regressions,** found by a model tester. The digest left out a function's attributes, and the globals of functions inside data. So a helper kept an old attribute, and calls that overlapped got the first one's rate through a dict of rules. It now has both.
+
+**A third.** A call's argument was no longer the object that its globals held, as the actor kept the first call's: `TABLE.get(plan)` gave 20, 0, 0. A global that only calls have brought, and nothing has changed, now gives way to each call's own. One that holds state or is in use still parts from the argument.

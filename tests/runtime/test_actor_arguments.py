@@ -161,6 +161,18 @@ PROGRAMS = {
     """,
         "False",
     ),
+    "an argument that a global holds": (
+        """
+    class Plan:
+        pass
+
+    GOLD = Plan()
+    TABLE = {GOLD: 20}
+    for _ in range(2):
+        print(run(lambda plan: TABLE.get(plan), GOLD), run(lambda plan: plan is GOLD, GOLD))
+    """,
+        "20 True 20 True",
+    ),
     "data that looks alike": (
         """
     import numpy

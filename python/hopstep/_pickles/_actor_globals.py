@@ -17,6 +17,7 @@ from hopstep import _core
 from hopstep._pickles import _renewals
 
 _CONTAINERS = (list, dict, set, defaultdict, Counter, deque)
+_CACHED = type(functools.cache(len))
 _set_state = cloudpickle._function_setstate
 
 
@@ -39,6 +40,13 @@ class _Script:
         if name in self.own:
             return digest == self.given[name] or self.is_changed(name)
         return digest is not None and digest == self.given[name]
+
+    def is_untouched(self, name: str) -> bool:
+        """It holds no state, so an equal one may take its place. A call's arguments may be that."""
+        if name not in self.given or name in self.own or name in self.empty:
+            return False
+        value = self.names[name]
+        return type(value) is not _CACHED and _renewals.digest(value) == self.given[name]
 
     def is_changed(self, name: str) -> bool:
         value = self.names[name]
@@ -130,6 +138,11 @@ def _join(
     busy = {name for it in script.calls for name in it.names} - of_methods
     # A ref's value may be older than what the client has changed since.
     outdated = _renewals.changed_since_refs(came.get("__file__")) if only is None else {}
+    # First, as a function's digest has its globals'.
+    names = _globals_in(came) if is_owners else []
+    spare = {
+        it for it in names if it in script.names and it not in busy and script.is_untouched(it)
+    }
     apart = set()
     for name in [it for it in _globals_in(came) if only is None or it in only]:
         newer = outdated.get(name, ...)
@@ -137,7 +150,7 @@ def _join(
         digest = _renewals.digest(value)
         if name not in script.names:
             script.empty |= {name} if is_empty(value) else set()
-        elif script.keeps(name, digest):
+        elif name not in spare and script.keeps(name, digest):
             continue
         elif not is_owners or name in busy or (name in script.empty and script.is_changed(name)):
             apart.add(name)
