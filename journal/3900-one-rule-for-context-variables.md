@@ -26,3 +26,5 @@ The values before and after are judged as the task ends. One that was made from 
 **Left.** A library's own lazy set-up is not seen, nor is one whose flag is stored by a function that it calls. What is set inside an asyncio task of the task's own is lost, as in a script.
 
 **Tests.** `tests/runtime/test_task_contexts.py`.
+
+**A regression,** found by a model tester. A `nonlocal` flag counted, so a task's own once-only log-in left its user to later tasks. A closure's variable is no flag now, so a set-up that has only that is not seen either.

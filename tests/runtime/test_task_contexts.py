@@ -254,7 +254,12 @@ def test_a_memo_a_count_and_a_tasks_own_object_are_no_set_ups(write_script):
         def serve(customer):
             global calls
             found = [it.get(None) for it in VARIABLES]
-            memo(customer), Request().bind(customer)
+            is_in = False
+            def log_in():
+                nonlocal is_in
+                if not is_in:
+                    is_in = OWN.set("logged in")
+            memo(customer), Request().bind(customer), log_in()
             if customer not in table:
                 table[customer] = TABLE.set(customer)
             if calls < 9:

@@ -57,7 +57,8 @@ fn holder_of(py: Python<'_>, code: &Code, store: &Step) -> Option<Name> {
 fn flag_at(py: Python<'_>, code: &Code, index: usize) -> Option<Flag> {
     let (step, holder) = (&code.steps[index], holder_of(py, code, &code.steps[index]));
     let name = match step.verb {
-        Verb::SetGlobal(name) | Verb::SetCell(name) => name,
+        // A closure's variable may end with its task, so it is none.
+        Verb::SetGlobal(name) => name,
         Verb::SetAttribute(name) => holder.and(Some(name))?,
         // With any other key it is a memo.
         Verb::SetItem => holder.and(Some(Name::new(py, code.input(step, 2).next()?.text(py)?)))?,
