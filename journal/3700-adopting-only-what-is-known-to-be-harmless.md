@@ -46,12 +46,14 @@ The price is that a task which was caught midway counts as having done anything.
 - I first left out what ran while the tracer was told to look away. The worker's own `open` does that, so `write_text("")` was missed.
 - I first had any two changes of files conflict. Two tests whose tasks each write their own pid file then lost their adoptions, and so would tasks that count their runs that way.
 - A retry's deeds travelled only in its launches' markers, which misses a reset that ends after the launch of a middle task. Each now also goes straight to the session.
+- Reads counted only as a file was opened, and not for source. A model tester got stale answers through a SQLite connection that was open already, and from a generated `settings.py`. Each read now counts.
 - An adopter did not inherit its orphan's deeds, so a second retry could have wiped them out unseen.
 
 ## Measured
 
 Of nine tasks with no effect, seven are adopted below a retry that resets a service: with numpy, pandas, pydantic, a thread pool, asyncio, a 50 MiB `put`, and tracebacks that are printed.
-Those that import polars or start uvloop wait, as the first uses `ctypes` and the second a pipe. Resets through psycopg 2 and 3 were seen on a real server.
+A write of one byte to a file takes 4.5 µs in a marked task, against 0.8 µs, in a debug build on a busy machine.
+Those that import polars or start uvloop wait, probably as the first uses `ctypes` and the second a pipe. Resets through psycopg 2 and 3 were seen on a real server.
 
 **Not ended.** A write to a map that was made before the task began; raw system calls other than writes, or on other threads; a log that another process empties; and state that is only in which files exist, or in the order of appends.
 

@@ -218,22 +218,34 @@ def test_nor_does_one_of_a_service(s, tmp_path, service):
     assert outcome(s, order, tmp_path, service) == (110, "relaunched")
 
 
+class Opened:
+    """It arrives as a descriptor, which is opened before the task begins."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return os.open, (str(self.path), os.O_RDONLY)
+
+
 @hopstep.remote(node="n2")
-def read_rate(path):
-    rate = path.read_text()
+def read_rate(path, is_open):
+    rate = os.pread(path, 100, 0).decode() if is_open else path.read_text()
     midway()
     return rate
 
 
 @hopstep.remote(node="n1")
-def publish_rate(folder):
+def publish_rate(folder, name, is_open):
     note_pid(folder)
-    (folder / "rate").write_text(rate := uuid.uuid4().hex)
-    return hopstep.get(read_rate.remote(folder / "rate")) == rate
+    (folder / name).write_text(rate := uuid.uuid4().hex)
+    path = Opened(folder / name) if is_open else folder / name
+    return hopstep.get(read_rate.remote(path, is_open)) == rate
 
 
-def test_a_task_that_has_read_what_the_retry_replaces_runs_again(s, tmp_path):
-    assert outcome(s, publish_rate, tmp_path) == (True, "relaunched")
+@pytest.mark.parametrize(("name", "is_open"), [("rate", False), ("rate.py", False), ("rate", True)])
+def test_a_task_that_has_read_what_the_retry_replaces_runs_again(s, tmp_path, name, is_open):
+    assert outcome(s, publish_rate, tmp_path, name, is_open) == (True, "relaunched")
 
 
 @hopstep.remote

@@ -193,18 +193,20 @@ def test_a_loop_that_polls_a_paused_task_holds_what_waits_for_it(with_cranes, lo
 @hopstep.remote
 def submits(gate):
     job = hopstep.submit(price)
-    eventually(gate.exists, PATIENCE)
+    while not gate.exists():
+        time.sleep(0.02)
     return job.result()
 
 
-@hopstep.remote(timeout=TIMEOUT, max_retries=0)
+@hopstep.remote(timeout=3 * TIMEOUT, max_retries=0)
 def above_a_submitter(gate):
     return hopstep.get(submits.remote(gate))
 
 
 def test_a_paused_saved_job_holds_the_tasks_above_it_before_any_waits(s, gate):
     ref, stop = stop_in(s, "price", above_a_submitter, gate)
-    time.sleep(TIMEOUT + 0.5)
+    time.sleep(3 * TIMEOUT + 0.5)
+    assert not hopstep.wait([ref], timeout=0)[0]
     gate.touch()
     stop.resume()
     assert result(ref) == 42

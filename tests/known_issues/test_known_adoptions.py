@@ -1,6 +1,7 @@
 """Open bugs: a retry makes the same call as a paused task, and does not adopt it."""
 
 import os
+import time
 
 import pytest
 from open_bugs import crash_first_attempt, expect, known, new_session, result
@@ -52,3 +53,27 @@ def test_a_paused_task_that_gave_away_a_pending_ref_runs_once(make_cluster, tmp_
         (tmp_path / "go").touch()
     assert result(ref) == 1
     expect(len(lines(tmp_path / "booked")), 1)
+
+
+@known("the submitter's loop is charged at the resume, for an unknown reason")
+def test_a_submitters_timed_poll_costs_its_parent_no_time(cluster, tmp_path):
+    @hopstep.remote
+    def price():
+        return 42
+
+    @hopstep.remote
+    def submits():
+        job = hopstep.submit(price)
+        eventually((tmp_path / "go").exists, PATIENCE)
+        return job.result()
+
+    @hopstep.remote(timeout=2, max_retries=0)
+    def parent():
+        return hopstep.get(submits.remote())
+
+    with new_session() as s:
+        ref, stop = stop_in(s, "price", parent)
+        time.sleep(4)
+        note(tmp_path / "go")
+        stop.resume()
+        expect(ref.future().exception(PATIENCE), None)

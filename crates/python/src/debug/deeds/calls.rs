@@ -21,6 +21,8 @@ enum Kind {
     Writes(usize),
     /// To a descriptor, in another way.
     Alters(usize),
+    /// From the first, which may have been opened before the task began.
+    Reads,
     /// It gives a descriptor for a path, with these flags.
     Opens(usize, usize),
     /// The same for a stream.
@@ -35,7 +37,7 @@ enum Kind {
     LooksUp,
 }
 
-use Kind::{Alters, LooksUp, Makes, Opens, OpensStream, Replaces, Signals, Unknown, Writes};
+use Kind::{Alters, LooksUp, Makes, Opens, OpensStream, Reads, Replaces, Signals, Unknown, Writes};
 
 type Function = unsafe extern "C-unwind" fn(usize, usize, usize, usize, usize, usize) -> usize;
 
@@ -73,6 +75,7 @@ entries! {
     Writes(2) => b"copy_file_range",
     Alters(0) => b"send" b"sendto" b"sendmsg" b"sendmmsg" b"connect" b"ftruncate" b"ftruncate64",
     Alters(0) => b"fallocate" b"fallocate64",
+    Reads => b"read" b"readv" b"pread" b"pread64",
     Alters(2) => b"splice",
     Opens(0, 1) => b"open" b"open64" b"__open_2" b"__open64_2",
     Opens(1, 2) => b"openat" b"openat64" b"__openat_2" b"__openat64_2",
@@ -133,6 +136,7 @@ unsafe fn before(kind: Kind, args: [usize; 6], note: &mut dyn FnMut(Deed)) {
     match kind {
         Writes(at) => used(args[at] as c_int, false).into_iter().for_each(note),
         Alters(at) => used(args[at] as c_int, true).into_iter().for_each(note),
+        Reads => read(args[0] as c_int).into_iter().for_each(note),
         Replaces(places, is_relative) => {
             for (&at, is_first) in places.iter().zip([true, false]) {
                 // SAFETY: it is a path.
@@ -186,8 +190,9 @@ fn is_bytecode(path: &[u8]) -> bool {
 }
 
 fn is_installed(path: &[u8]) -> bool {
-    path.ends_with(b".py")
-        || [&b"/usr/"[..], b"/proc/", b"/sys/"].iter().any(|it| path.starts_with(it))
+    [&b"/usr/lib"[..], b"/usr/local/lib", b"/usr/share/", b"/proc/", b"/sys/"]
+        .iter()
+        .any(|it| path.starts_with(it))
         || path.split(|it| *it == b'/').any(|part| part == b"site-packages")
 }
 
@@ -198,6 +203,27 @@ pub fn name_of(path: &[u8]) -> FileName {
 fn descriptor<'a>(number: c_int) -> Option<BorrowedFd<'a>> {
     // SAFETY: it is only asked about, and a closed one gives an error.
     (number >= 0 || number == libc::AT_FDCWD).then(|| unsafe { BorrowedFd::borrow_raw(number) })
+}
+
+const PATH_BYTES: usize = libc::PATH_MAX as usize;
+
+fn path_of(number: c_int, room: &mut [MaybeUninit<u8>; PATH_BYTES]) -> Option<&[u8]> {
+    let mut link = [0; 32];
+    std::io::Write::write_fmt(&mut &mut link[..], format_args!("/proc/self/fd/{number}")).ok()?;
+    let link = CStr::from_bytes_until_nul(&link).ok()?;
+    Some(rustix::fs::readlinkat_raw(rustix::fs::CWD, link, room).ok()?.0)
+}
+
+fn read(number: c_int) -> Option<Deed> {
+    let status = rustix::fs::fstat(descriptor(number)?).ok()?;
+    let is_file = FileType::from_raw_mode(status.st_mode) == FileType::RegularFile && status.st_nlink > 0;
+    is_file.then(|| read_by_name(path_of(number, &mut [MaybeUninit::uninit(); PATH_BYTES])?))?
+}
+
+/// Imports and tracebacks read source, so that counts only as a log does.
+fn read_by_name(path: &[u8]) -> Option<Deed> {
+    let deed = if path.ends_with(b".py") { Deed::Logged } else { Deed::Used };
+    (!is_installed(path) && !is_bytecode(path)).then(|| deed(name_of(path)))
 }
 
 /// For a descriptor that has been opened, or is about to be written to. It allocates nothing.
@@ -212,17 +238,14 @@ fn used(number: c_int, is_cut: bool) -> Option<Deed> {
         FileType::Fifo => return super::note_later(),
         _ => return None,
     }
-    let (mut link, mut path) = ([0; 32], [MaybeUninit::uninit(); libc::PATH_MAX as usize]);
-    std::io::Write::write_fmt(&mut &mut link[..], format_args!("/proc/self/fd/{number}")).ok()?;
-    let path =
-        rustix::fs::readlinkat_raw(rustix::fs::CWD, CStr::from_bytes_until_nul(&link).ok()?, &mut path);
-    let (Ok((path, _)), Ok(flags)) = (path, rustix::fs::fcntl_getfl(file)) else {
+    let mut room = [MaybeUninit::uninit(); PATH_BYTES];
+    let (Some(path), Ok(flags)) = (path_of(number, &mut room), rustix::fs::fcntl_getfl(file)) else {
         return Some(Deed::Unknown);
     };
     match flags & OFlags::ACCMODE == OFlags::RDONLY {
         _ if is_bytecode(path) => None,
-        true if is_installed(path) => None,
-        is_read if !is_cut && (is_read || flags.contains(OFlags::APPEND)) => Some(Deed::Used(name_of(path))),
+        true => read_by_name(path),
+        _ if !is_cut && flags.contains(OFlags::APPEND) => Some(Deed::Used(name_of(path))),
         _ => Some(Deed::Changed(name_of(path))),
     }
 }
