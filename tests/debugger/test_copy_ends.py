@@ -1,6 +1,7 @@
 """A copy is killed at its end, holds nothing of others', and has only its engineer's rights."""
 
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -121,6 +122,18 @@ def test_no_command_sees_the_end_of_its_copy(s, copy_of, server):
         stop = stop.allow(PATIENCE) if stop.reason == "effect" else go_on(s, stop)
     stop.resume()
     assert [all_sent(server) for _ in "123"] == [b""] * 3
+
+
+def test_no_command_sees_its_copys_node_killed(make_cluster, server, tmp_path):
+    cluster = make_cluster(1)
+    with Session() as s:
+        s.catch("only_copy", returns=True, copy=True)
+        result(only_copy.remote(tmp_path / "mark", load_and_pay, server.getsockname()[1]))
+        stop = s.wait(PATIENCE)
+        while not (stop.reason == "effect" and stop.detail.endswith(":9")):
+            stop = stop.allow(PATIENCE) if stop.reason == "effect" else go_on(s, stop)
+        os.kill(cluster.pid(*cluster.status()), signal.SIGKILL)
+        assert [all_sent(server) for _ in "123"] == [b""] * 3
 
 
 def test_it_stops_before_it_cancels_productions_task(s, copy_of, gate, tmp_path):

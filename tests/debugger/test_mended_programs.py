@@ -212,6 +212,14 @@ MERGED = {
         [("15", "16")],
         ["16"],
     ),
+    "a switch that the script only reads": (
+        {
+            "desk.py": desk("ALL", "ALL = {'round': False, 'timeout': 15}"),
+            "main.py": main(after="seen = desk.ALL.get('round'), dict(timeout=desk.ALL['round'])"),
+        },
+        [("False", "True"), ("15", "16")],
+        [{"round": True, "timeout": 16}],
+    ),
     "a setter that the script has called": (
         {
             "desk.py": desk("ALL", "ALL = {'dry': 0, 'fee': 15}\ndef dry(it): ALL['dry'] = it"),
@@ -344,6 +352,19 @@ REFUSED = {
         [("(3)", "(9)")],
         "sets in a library",
     ),
+    "a cached setting that the old code did not use": (
+        {
+            "desk.py": desk("'live'", "import functools\n@functools.cache\ndef terms(): return {}"),
+            "main.py": main(after="desk.terms()['dry'] = True"),
+        },
+        [("'live'", "terms()")],
+        "the fix uses desk.terms",
+    ),
+    "a logger's level": (
+        {"desk.py": desk("0", "import logging\nlog = logging.getLogger('a')\nlog.setLevel(40)")},
+        [("(40)", "(20)")],
+        "sets in a library",
+    ),
     "the environment is set from the old value": (
         VAT
         | {
@@ -354,6 +375,42 @@ REFUSED = {
         "sets in a library or the environment",
     ),
 }
+SWITCH = """
+class Settings:
+    def __init__(self):
+        self._dry = self.dry_run = DEFAULT
+    @property
+    def dry(self):
+        return self._dry
+    @dry.setter
+    def dry(self, value):
+        self._dry = value
+DRY = DEFAULT
+S, T = Settings(), {"dry": DEFAULT}
+"""
+# Each asks for the default, which the fix changes: that, the script's line, and where it is.
+PINNED = {
+    "a setter": ("7", "desk.S.dry = 7", "S._dry"),
+    "a patch": ("7", "mock.patch('desk.DRY', 7).start()", "DRY"),
+    "a patch of a table": ("True", "mock.patch.dict(desk.T, dry=True).start()", "T['dry']"),
+    "a parser": (
+        "True",
+        "parser = argparse.ArgumentParser()\nparser.add_argument('--dry-run', type=bool)\n"
+        "parser.parse_args(['--dry-run=1'], desk.S)",
+        "S.dry_run",
+    ),
+}
+REFUSED |= {
+    f"the script asks for a default by {name}": (
+        {
+            "desk.py": desk(place, f"DEFAULT = {value}{SWITCH}"),
+            "main.py": main("import argparse\nfrom unittest import mock", line),
+        },
+        [(f"DEFAULT = {value}", "DEFAULT = False")],
+        f"the fix changes desk.{place}",
+    )
+    for name, (value, line, place) in PINNED.items()
+}
 # Each makes the script's X with a 20 that the fix changes: what the module has, and what it does.
 STALE = {
     "a default": (TARIFF, "X = rates.Tariff()"),
@@ -362,6 +419,15 @@ STALE = {
     "a parameter": ("def fill(table):\n    table['vat'] = 20", "X = {}\nrates.fill(X)"),
     "a branch": ("VAT = 20", "X = 0\nif rates.VAT > 21:\n    X = 1"),
     "a property": ("class T:\n    @property\n    def vat(_): vat = 20", "X = rates.T().vat"),
+    "a computed name": (
+        "class T:\n    def of_eu(_): return 20\n    def of(s, to): return getattr(s, 'of_' + to)()",
+        "X = rates.T().of('eu')",
+    ),
+    "a registered case": (
+        "import functools\n@functools.singledispatch\ndef tax(x): pass\n"
+        "@tax.register\ndef _(x: int): return 20",
+        "X = rates.tax(1)",
+    ),
 }
 REFUSED |= {
     f"the script has made a value by {name}": (

@@ -212,11 +212,21 @@ fn stop_tree(worker: Pid) -> Vec<Pid> {
     while let Some(&pid) = tree.get(stopped) {
         stopped += 1;
         _ = kill_process(pid, Signal::STOP);
-        let threads =
-            fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
-        tree.extend(threads.flat_map(|it| children_in(it.path().join("children"))));
+        tree.extend(children_of(pid));
     }
     tree
+}
+
+/// In a worker whose node has gone. The fork server may come too late to keep this end from its subprocesses.
+pub(crate) fn exit_with_subprocesses() -> ! {
+    let trees = Vec::from_iter(children_of(getpid()).into_iter().flat_map(stop_tree));
+    trees.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    signal_hook::low_level::exit(1)
+}
+
+fn children_of(pid: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
+    threads.flat_map(|it| children_in(it.path().join("children"))).collect()
 }
 
 fn children_in(list: impl AsRef<Path>) -> Vec<Pid> {
@@ -228,9 +238,13 @@ fn children_in(list: impl AsRef<Path>) -> Vec<Pid> {
 fn kill_children_but(dedicated: impl Iterator<Item = Pid>) {
     let dedicated: HashSet<_> = dedicated.collect();
     loop {
-        let children = children_in("/proc/thread-self/children").into_iter();
-        let is_killed = |pid: &Pid| !dedicated.contains(pid) && kill_process(*pid, Signal::KILL).is_ok();
-        let killed: Vec<_> = children.filter(is_killed).collect();
+        let mut killed = children_in("/proc/thread-self/children");
+        killed.retain(|pid| !dedicated.contains(pid));
+        let trees = Vec::from_iter(killed.iter().copied().flat_map(stop_tree));
+        let spared = HashSet::<_>::from_iter(
+            trees.into_iter().filter(|pid| kill_process(*pid, Signal::KILL).is_err()),
+        );
+        killed.retain(|pid| !spared.contains(pid));
         if killed.is_empty() {
             return;
         }

@@ -12,6 +12,7 @@ use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+use crate::forking::exit_with_subprocesses;
 use crate::frames::{Frames, Outgoing, take_first};
 use crate::segment::{CRASH_REPORT_AT, Direction, Segment};
 use crate::stream::{Reader, Writer};
@@ -180,7 +181,7 @@ impl Signals {
     /// Sleeps on the urgent doorbell, which rings for an urgent message and when the ring is full.
     /// For one thread only, which then pumps the receiver. It may return early.
     ///
-    /// If the node has gone, this ends the process at once.
+    /// If the node has gone, this ends the process and its subprocesses at once.
     pub fn wait_urgent(&self, timeout: Option<Duration>) {
         let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
         if poll(&mut [PollFd::new(&self.urgent_bell, PollFlags::IN)], timeout.as_ref()) != Ok(1) {
@@ -188,7 +189,7 @@ impl Signals {
         }
         match rustix::io::read(&self.urgent_bell, &mut [0; 8]) {
             Ok(1..) | Err(Errno::INTR) => self.segment.header().urgent.store(0, SeqCst),
-            Ok(0) | Err(_) => signal_hook::low_level::exit(1),
+            Ok(0) | Err(_) => exit_with_subprocesses(),
         }
     }
 }

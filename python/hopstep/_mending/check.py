@@ -65,7 +65,9 @@ def probes(
         rest = f" (and {more} more)" if more else ""
         raise ValueError(f"{new.problems[0]}{rest}. {ADVICE}")
     notices = [f"the client's values are kept for {_listed(new.kept)}"] if new.kept else []
-    final = order._replace(plan=new.plan, reach=order.reach._replace(writes=()))
+    final = order._replace(
+        plan=new.plan, reach=order.reach._replace(writes=(), given={}, spelled={})
+    )
     return pickle.dumps(final), notices
 
 

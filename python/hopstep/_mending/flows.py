@@ -34,6 +34,7 @@ _CHANGES = {
 # These give what their receiver or their argument holds, and no copy.
 _VIEWS = {"get", "setdefault", "pop", "values", "items"}
 _BUILTIN_VIEWS = {"getattr", "enumerate", "zip", "next", "iter", "list", "sorted", "reversed"}
+_READERS = {"get", "getattr", "hasattr", "print"}
 # These modules have functions that change their first argument.
 _IN_PLACE = {"heapq", "bisect", "random", "operator", "numpy"}
 _SETTERS = {
@@ -112,6 +113,14 @@ class Flows:
             self._add(statement)
         for store in self.stores:
             self._link_store(store)
+        # A `getattr` that computes its name can give any function that no text names.
+        unnamed = self.defined.difference(*self.mentions.values())
+        for statement in [it for it in statements if any(map(_is_lookup, it.nodes()))]:
+            self._link([(RESULT, it) for it in unnamed if it[-2:] != "__"], (VALUE, statement))
+
+    def may_set_by_name(self, call: ast.Call) -> bool:
+        word = last_word(call.func)
+        return f".{word}" not in self.defined and word not in _READERS
 
     def link_calls(self, made: set[Statement]) -> None:
         """Those of these statements. One in a task sets off nothing that the client has."""
@@ -209,6 +218,10 @@ class Flows:
             function: tuple[set[Node], set[Node]]
             function = {(VALUE, statement)}, {(RESULT, name), (RESULT_CODE, name)}
             heads = self._heads(statement.scope, decorator)
+            if isinstance(decorator, ast.Attribute):
+                # After `@cents.register`, a call of `cents` can run it.
+                for holder in self._heads(statement.scope, decorator.value) & self.defined:
+                    self._link([(RESULT, name)], (RESULT, holder))
             heads |= {f"{it}()" for it in heads}
             self._calls.append(
                 _Call(
@@ -435,6 +448,9 @@ class Flows:
             self.stores.append(Store(statement, set(), set(), ANY_ATTRIBUTE, library))
         elif not isinstance(call.func, ast.Attribute):
             pass
+        elif word == "setLevel":
+            # Levels travel with the process's settings, whichever module has the logger.
+            self.stores.append(Store(statement, set(), set(), ANY_ATTRIBUTE, "logging"))
         elif word in _CHANGES and not self._is_module(statement.scope, call.func.value):
             for step in _changed_by(word, call):
                 self._store(statement, call.func.value, step)
@@ -463,6 +479,8 @@ class Flows:
         self.stores.append(Store(statement, owners, through, step, library))
         # Its class may have a `__setitem__`, or a property.
         self.addressed[statement] |= owners | ({step} & self.defined)
+        if step in self.defined:
+            self._holds[f"{step}(-1)"] |= owners
         given: tuple[set[Node], set[Node]] = {(VALUE, statement)}, {(CODE, statement)}
         self._calls.append(_Call(statement, owners, set(), {"*": given}))
 
@@ -508,6 +526,12 @@ def _ways(call: ast.Call, is_shifted: bool) -> Iterator[tuple[int | str, ast.AST
         is_shifted |= isinstance(it, ast.Starred)
         yield "*" if is_shifted else at, it
     yield from ((it.arg or "*", it.value) for it in call.keywords)
+
+
+def _is_lookup(node: ast.AST) -> bool:
+    if not isinstance(node, ast.Call) or last_word(node.func) != "getattr":
+        return False
+    return not any(isinstance(it, ast.Constant) for it in node.args[1:2])
 
 
 def _is_cached(definition: Statement) -> bool:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from hopstep._mending.graphs import ITEMS, Node, Place
-from hopstep._mending.orders import CLIENT, IMPORT, ONE_MORE, UNKNOWN, Order, Path, Write
+from hopstep._mending.orders import CLIENT, IMPORT, ONE_MORE, UNKNOWN, Order, Path, Write, plain
 
 
 class Owner(enum.Enum):
@@ -95,6 +95,12 @@ class Judge:
             # The client sees an assignment unless it is of the very same object.
             if write.step == step or (old and (self._is_seen(holder, step) or _is_shared(old))):
                 return f"the fix changes {label(path)}, which {write.line} may have set"
+        # A library can set it by its name. For a switch, any use of that name is enough.
+        if old and not old.is_named and _is_shared(old):
+            reach, is_switch = self._order.reach, old.label[0] == "bool"  # type: ignore[index]
+            lines = reach.spelled if is_switch else reach.given if step[0] == "." else {}
+            if line := lines.get(plain(step)):
+                return f"the fix changes {label(path)}, which {line} may have set"
         return None
 
     def of_clients(

@@ -1,7 +1,7 @@
 """What a mended bundle tells its workers, and what probes answer. Saved jobs store an `Order`."""
 
 import hashlib
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 # A module's name, and then steps such as `.name` and `['key']`.
@@ -49,6 +49,15 @@ class Reach(NamedTuple):
     # What an edited function has begun to read, and a fresh import may not have as the client did.
     unsure: Set[str] = frozenset()
     newly_read: Set[str] = frozenset()
+    # Words, each with its line: those that the client gives to a library as a string, and all that
+    # it uses as a string, a keyword or a target.
+    given: Mapping[str, str] = {}
+    spelled: Mapping[str, str] = {}
+
+
+def plain(name: str) -> str:
+    """The word that `m.dry_run`, `--dry-run` and `['dry_run']` have in common."""
+    return name.rpartition(".")[2].replace("-", "_").strip("_[]'")
 
 
 class Needs(NamedTuple):

@@ -19,6 +19,7 @@ from hopstep._mending.orders import (
     Needs,
     Reach,
     Write,
+    plain,
 )
 from hopstep._mending.statements import (
     FUNCTIONS,
@@ -240,6 +241,11 @@ class Program:
         known = self._mentioned(it for it in self._old if it.scope.name in scopes)
         newly_read = words_of(self._mentioned(edited & self._new) - known)
         unsure = _variables(of_process) | {it.step[1:] for it in writes if it.by == CLIENT}
+        own = runners[CLIENT] - imported
+        for store in [it for it in flows.stores if it.statement in own]:
+            # The client has written in what a getter gives, which may be in that one's cache.
+            if store.step != UNKNOWN and not flows.is_fresh(store):
+                unsure |= words_of(it[:-2] for it in flows.owners(store, True) if it[-2:] == "()")
         made = [it.inner.name for it in client if it.inner and self._is_affected(it)]
         stale = {it.removeprefix(f"{MAIN}.") for it in made if it.startswith(f"{MAIN}.")}
         touched = set[str]()
@@ -257,7 +263,25 @@ class Program:
             touched,
             newly_read & unsure,
             newly_read,
+            *self._words(own),
         )
+
+    def _words(self, client: set[Statement]) -> tuple[dict[str, str], dict[str, str]]:
+        given, spelled = dict[str, str](), dict[str, str]()
+        for statement in client:
+            for node in statement.nodes():
+                words = []
+                if isinstance(node, ast.Call) and self._flows.may_set_by_name(node):
+                    words = _strings(node.args)
+                    given |= dict.fromkeys(map(plain, words), self._line(statement))
+                    words += [it.arg for it in node.keywords if it.arg]
+                    words += _strings(k for it in node.args for k in getattr(it, "keys", ()))
+                elif isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
+                    words = [] if _is_in_constructor(statement) else [node.attr]
+                elif isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store):
+                    words = _strings([node.slice])
+                spelled |= dict.fromkeys(map(plain, words), self._line(statement))
+        return given, spelled
 
     def _check_settings(self, imported: set[Statement], client: set[Statement]) -> None:
         """Those of the process travel apart from the modules' values, and cannot be merged."""
@@ -346,6 +370,14 @@ class Program:
 
 def _decorators(definitions: list[Statement]) -> list[ast.expr]:
     return [it for each in definitions for it in getattr(each.node, "decorator_list", ())]
+
+
+def _strings(nodes: Iterable[ast.AST]) -> list[str]:
+    return [it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str]
+
+
+def _is_in_constructor(statement: Statement) -> bool:
+    return bool(statement.scope.function and statement.scope.function.is_constructor)
 
 
 def _texts_of(some: list[Statement]) -> list[str]:
