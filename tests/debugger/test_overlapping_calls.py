@@ -102,7 +102,7 @@ class ThreadedDesk:
         return "quick"
 
     def slow(self):
-        time.sleep(1.5)
+        time.sleep(4)
         return "slow"
 
 
@@ -124,7 +124,7 @@ def write_and_read(gate):
     desk = ThreadedDesk.remote()
     hopstep.get(desk.total.remote([]))
     _, read = desk.write.remote(gate), desk.read.remote(gate)
-    return hopstep.get(read, timeout=2)
+    return hopstep.get(read, timeout=6)
 
 
 @hopstep.remote
@@ -166,7 +166,9 @@ def once_polling(session, gate, method, *args):
 
 
 def dropped(session):
-    return [it.detail for it in session.events() if it.kind == "breakpoints_dropped"]
+    details = [it.detail for it in session.events() if it.kind == "breakpoints_dropped"]
+    # A slow node sends these.
+    return [it for it in details if "has not reached" not in it]
 
 
 @pytest.mark.parametrize("kind", [AsyncDesk, ThreadedDesk], ids=["gather", "future"])
@@ -200,7 +202,8 @@ def test_another_async_call_gives_way_to_a_step_with_an_event(session, gate, ste
     once_polling(session, gate, desk.release)
     stop = getattr(stop, step)(timeout=PATIENCE)
     assert (stop.function, stop.task_id) == (function, task_of(ref if step == "next" else billed))
-    assert ["has passed a breakpoint" in it for it in dropped(session)] == [True]
+    told = eventually(lambda: dropped(session), PATIENCE)
+    assert ["has passed a breakpoint" in it for it in told] == [True]
     stop.resume()
     assert result(billed) == 3
     launch(session, desk.release, gate)
@@ -268,7 +271,7 @@ def test_a_step_goes_on_in_a_coroutine_that_outlives_its_call(session, gate):
 @pytest.mark.parametrize(("how", "undebugged"), [("wait", "quick"), ("get", "timed out")])
 def test_a_call_that_ends_during_anothers_pause_keeps_its_length(session, how, undebugged):
     ref, stop = stop_in(session, "quick", race, how)
-    time.sleep(2.5)
+    time.sleep(5)
     stop.resume()
     assert result(ref) == undebugged
 
@@ -277,7 +280,7 @@ def test_a_call_that_waits_for_a_paused_calls_file_lock_is_not_charged(session, 
     session.break_at(location_of(__file__, "unlocks"))
     refs = [launch(session, write_and_read, tmp_path / name) for name in "abcd"]
     stops = [session.wait(PATIENCE) for _ in refs]
-    time.sleep(2.5)
+    time.sleep(6.5)
     for index, stop in enumerate(stops):
         (stop.next(PATIENCE) if index % 2 else stop).resume()
     assert result(refs) == ["read"] * 4

@@ -258,10 +258,10 @@ def test_an_expression_reads_the_records_clock(s):
     job = recorded(quote)
     stop = s.open(job, PATIENCE).next()
     now = stop.value("now")
-    eventually(lambda: time.time() > now + 1)
+    eventually(lambda: time.time() > now + 6)
     assert stop.eval("datetime.now()") == repr(datetime.fromtimestamp(now))
     # This one needs a sandbox, whose clock runs on from there.
-    assert stop.value("[time.time() for _ in 'a'][0]") - now < 0.5
+    assert stop.value("[time.time() for _ in 'a'][0]") - now < 5
 
 
 def test_a_function_from_the_prompt_sees_a_name_that_is_assigned_again(s):

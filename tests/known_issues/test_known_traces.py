@@ -1,6 +1,8 @@
 """Open bugs: a job can tell that it was debugged, or a catch misses it in silence."""
 
 import os
+import sys
+import threading
 import time
 
 import pytest
@@ -72,3 +74,28 @@ def test_a_job_that_a_retry_submits_again_misses_its_deadline(cluster, tmp_path)
         hopstep.submit(slow, key=str(tmp_path)).result()
         stop.resume()
         expect(result(ref), "GetTimeoutError")
+
+
+@pytest.mark.skipif(
+    sys.version_info >= (3, 12), reason="later versions have events for one function"
+)
+@known("on Python 3.11 a deep thread takes the frame evaluator from its whole process")
+def test_a_catch_by_line_takes_a_task_beside_a_deep_thread(cluster):
+    def recurses(depth, is_deep, is_over):
+        if depth:
+            return recurses(depth - 1, is_deep, is_over)
+        is_deep.set()
+        return is_over.wait()
+
+    @hopstep.remote
+    def quote():
+        is_deep, is_over = threading.Event(), threading.Event()
+        threading.Thread(target=recurses, args=(150, is_deep, is_over)).start()
+        is_deep.wait()
+        confirm(None)
+        is_over.set()
+
+    with new_session() as s:
+        s.catch(f"{__file__}:{confirm.__code__.co_firstlineno + 1}", pause=False)
+        result(quote.remote())
+        expect(until(s.snapshots, 1), True)

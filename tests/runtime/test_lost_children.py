@@ -149,6 +149,13 @@ def test_a_child_that_loses_an_unfinished_ref_is_reported(make_cluster, tmp_path
     note(tmp_path / "go")
     (task,) = lines(tmp_path / "began")
     eventually(lambda: ("book", task) in losses(cluster), PATIENCE, "the failure")
+    printed = []
+
+    def is_printed():
+        printed.append(capfd.readouterr().err)
+        return "needs a ref that was lost" in "".join(printed)
+
+    eventually(is_printed, PATIENCE, "the report")
 
 
 def test_a_raisers_children_add_nothing_to_a_saved_result(make_cluster, tmp_path):
@@ -171,7 +178,7 @@ def test_a_raisers_children_add_nothing_to_a_saved_result(make_cluster, tmp_path
     with pytest.raises(KeyError):
         result(hopstep.submit(check).result(PATIENCE)[0])
     stored = (cluster.data_dir("n0") / "control").rglob("*")
-    assert sum(file.stat().st_blocks * 512 for file in stored) < 30 << 20
+    assert 0 < sum(file.stat().st_blocks * 512 for file in stored) < 30 << 20
 
 
 @pytest.mark.parametrize("returns", [0, 2])

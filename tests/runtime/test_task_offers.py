@@ -1,5 +1,6 @@
 """A task gets to its worker, however long that takes."""
 
+import contextlib
 import os
 import time
 
@@ -53,14 +54,16 @@ def test_a_worker_that_thaws_past_a_deadline_does_not_call_the_task(make_cluster
         # The node's count began a little later than the client's.
         time.sleep(1)
         worker.resume()
-        eventually(
-            lambda: (
-                {psutil.Process(it.id).status() for it in worker.threads()}
-                == {psutil.STATUS_SLEEPING}
+        with contextlib.suppress(psutil.NoSuchProcess):
+            eventually(
+                lambda: (
+                    {psutil.Process(it.id).status() for it in worker.threads()}
+                    == {psutil.STATUS_SLEEPING}
+                )
             )
-        )
     finally:
-        worker.resume()
         node.resume()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.resume()
     hopstep.get(touch.remote("last"), timeout=PATIENCE)
     assert sorted(it.name for it in tmp_path.iterdir()) == ["first", "last"]

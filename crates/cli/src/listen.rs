@@ -71,3 +71,16 @@ pub fn advise(error: anyhow::Error) -> anyhow::Error {
         _ => error,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machines_own_name_does_not_ask_for_loopback() {
+        for address in ["127.0.1.1:7411", "Localhost:7411", "n0.localhost:7411", "ip6-localhost:7411"] {
+            assert!(says_loopback(address), "{address}");
+        }
+        assert!(!says_loopback("n0:7411"));
+    }
+}

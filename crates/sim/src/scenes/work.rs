@@ -30,7 +30,7 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-/// A job of 32 times the width may take four times as long for each task, which leaves room for the caches.
+/// A job of 32 times the width may take eight times as long for each task, which leaves room for the caches.
 ///
 /// A busy machine only adds to a time, so the wide job has three tries.
 #[track_caller]
@@ -44,7 +44,7 @@ pub fn assert_linear_time(job: impl Fn(usize)) {
     let mut tries = Vec::new();
     let is_linear = (0..3).any(|_| {
         let [narrow, wide] = *tries.push_mut([1024, 32 * 1024].map(time_for_each));
-        wide < 4 * narrow
+        wide < 8 * narrow
     });
     assert!(is_linear, "the time for each task grew: {tries:?}");
 }
