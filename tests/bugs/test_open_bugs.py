@@ -34,7 +34,7 @@ TIMED = {
     "queued_task_starts_after_its_deadline_when_its_node_thaws",
     "service_with_a_deadline_never_warms_up",
 }
-"""These are mended too, and go further than their tests. They wait for times, so run them by hand."""
+"""These are mended too. They wait for times, so run them by hand."""
 
 
 class BugShows(AssertionError):
