@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 
 import pytest
@@ -70,6 +71,21 @@ def book_late(folder, papers=()):
     note(folder / "began", hopstep.current().task_id)
     until(lambda: hopstep.current().attempt > 1)
     note(folder / "booked", list(papers))
+
+
+def test_a_standby_does_not_run_a_departed_clients_task(make_cluster, tmp_path):
+    cluster = make_cluster(5, node="n0")
+    result(order.remote(tmp_path))
+    assert until((tmp_path / "began").exists)
+    result(settle.remote())
+    os.kill(cluster.pid("n1"), signal.SIGSTOP)
+    hopstep.shutdown()
+    cluster.wait_for_state("n1", "lost")
+    hopstep.init(cluster.file, node="n0")
+    # A rerun would have begun by the end of these.
+    for name in hopstep.nodes():
+        result(hopstep.remote(node=name, num_cpus=0)(time.sleep).remote(1))
+    assert len(lines(tmp_path / "began")) == 1
 
 
 @pytest.mark.parametrize("way", ["unread", "no result", "dropped", "a chain", "nested"])

@@ -9,9 +9,9 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId};
 
-use super::trails;
+use super::{trails, unread};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, owner};
+use crate::{Host, Runtime, objects, owner};
 
 /// Time for the live tasks to be abandoned first. One that read a lost ref would be retried.
 const DELAY: Duration = Duration::from_millis(250);
@@ -96,7 +96,8 @@ fn tell_every_node(rt: &mut Runtime<impl Host>, job: JobId) {
 fn pass_on(rt: &mut Runtime<impl Host>, has_departed: impl Fn(JobId) -> bool) -> Option<JobId> {
     let running = rt.owner.values().filter_map(|owned| Some((owned.peer()?, owned.spec.job)));
     let mut told = BTreeMap::<_, BTreeSet<_>>::new();
-    for (node, job) in running.chain(trails::nodes_below(rt)).filter(|(_, job)| has_departed(*job)) {
+    let below = running.chain(trails::nodes_below(rt)).chain(unread::standbys(rt));
+    for (node, job) in below.filter(|(_, job)| has_departed(*job)) {
         told.entry(node).or_default().insert(job);
     }
     let unheard = told.iter().filter(|(node, _)| !answers(rt, **node)).flat_map(|(_, jobs)| jobs).copied();
@@ -111,6 +112,7 @@ fn pass_on(rt: &mut Runtime<impl Host>, has_departed: impl Fn(JobId) -> bool) ->
 }
 
 pub fn end_departed_work(rt: &mut Runtime<impl Host>) {
+    objects::stop_standing_by(rt, |rt, spec| rt.executor.departures.is_due(spec.job, rt.now));
     let parentless = rt.owner.iter().filter(|(_, owned)| {
         rt.executor.departures.is_due(owned.spec.job, rt.now)
             && !owned.launcher.is_some_and(|it| rt.executor.is_working(it))

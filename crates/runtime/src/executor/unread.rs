@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopstep_protocol::actors::{ActorMessage, StandbyMessage};
 use hopstep_protocol::peer::{Message, UnreadMessage, Verdict};
 use hopstep_protocol::survey::FailureRow;
-use hopstep_protocol::{PeerId, Spec, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, Spec, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::{departures, fence, refs_in, trails};
@@ -149,6 +149,11 @@ fn tell_if_covered(rt: &mut Runtime<impl Host>, parent: Ticket) {
 
 pub fn take_cover(rt: &mut Runtime<impl Host>, node: PeerId, parent: Ticket, standby: PeerId) {
     rt.executor.unread.notices.entry((node, parent)).and_modify(|notice| notice.standby = Some(standby));
+}
+
+/// Those that this peer has been told of, each with the job that it stands by for.
+pub(super) fn standbys(rt: &Runtime<impl Host>) -> impl Iterator<Item = (PeerId, JobId)> {
+    rt.executor.unread.notices.values().filter_map(|it| Some((it.standby?, it.row.job)))
 }
 
 /// At its standby.

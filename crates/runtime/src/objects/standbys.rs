@@ -437,6 +437,12 @@ fn resign(rt: &mut Runtime<impl Host>, leader: PeerId, id: ObjectId) {
     send(rt, leader, StandbyMessage::Resigns(id));
 }
 
+/// For jobs that are over. Their leaders may not be there to say so.
+pub fn stop_standing_by<H: Host>(rt: &mut Runtime<H>, is_over: impl Fn(&Runtime<H>, &Spec) -> bool) {
+    let over = lines_where(rt, |_, line| matches!(line.role, Role::StandsBy(_)) && is_over(rt, &line.spec));
+    over.into_iter().for_each(|id| stand_down(rt, id));
+}
+
 pub fn look_at_standbys(rt: &mut Runtime<impl Host>) {
     if rt.peers.live.get(&rt.me).is_some_and(|it| it.is_draining) {
         for id in lines_where(rt, |_, line| matches!(line.role, Role::StandsBy(_))) {
