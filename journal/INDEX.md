@@ -7,30 +7,30 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 
 | subject | entries |
 |---|---|
-| [The marker, steps and `follow`](#the-marker-steps-and-follow) | 46 |
-| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 33 |
-| [Holds, timeouts and races](#holds-timeouts-and-races) | 80 |
-| [Adoption and second copies](#adoption-and-second-copies) | 73 |
-| [The tracer and breakpoints](#the-tracer-and-breakpoints) | 29 |
+| [The marker, steps and `follow`](#the-marker-steps-and-follow) | 50 |
+| [Attach, catch and a session's life](#attach-catch-and-a-sessions-life) | 34 |
+| [Holds, timeouts and races](#holds-timeouts-and-races) | 88 |
+| [Adoption and second copies](#adoption-and-second-copies) | 77 |
+| [The tracer and breakpoints](#the-tracer-and-breakpoints) | 32 |
 | [Looking at values](#looking-at-values) | 23 |
-| [Records and copies](#records-and-copies) | 13 |
-| [Front ends and debugged scripts](#front-ends-and-debugged-scripts) | 29 |
-| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 79 |
-| [Actors and resources](#actors-and-resources) | 43 |
-| [Refs and large values](#refs-and-large-values) | 55 |
-| [Workers and their processes](#workers-and-their-processes) | 39 |
+| [Records and copies](#records-and-copies) | 18 |
+| [Front ends and debugged scripts](#front-ends-and-debugged-scripts) | 31 |
+| [Scheduling, retries and cancelling](#scheduling-retries-and-cancelling) | 84 |
+| [Actors and resources](#actors-and-resources) | 57 |
+| [Refs and large values](#refs-and-large-values) | 57 |
+| [Workers and their processes](#workers-and-their-processes) | 44 |
 | [Memory](#memory) | 41 |
-| [Pickles, errors and a script's values](#pickles-errors-and-a-scripts-values) | 43 |
-| [Code, files and packages](#code-files-and-packages) | 137 |
+| [Pickles, errors and a script's values](#pickles-errors-and-a-scripts-values) | 45 |
+| [Code, files and packages](#code-files-and-packages) | 148 |
 | [Module state](#module-state) | 136 |
 | [Links and clients](#links-and-clients) | 17 |
 | [Membership and draining](#membership-and-draining) | 23 |
-| [Saved jobs and their store](#saved-jobs-and-their-store) | 37 |
+| [Saved jobs and their store](#saved-jobs-and-their-store) | 45 |
 | [Restarts, backups and recovery](#restarts-backups-and-recovery) | 87 |
-| [Operating and security](#operating-and-security) | 52 |
+| [Operating and security](#operating-and-security) | 56 |
 | [Speed and its measurement](#speed-and-its-measurement) | 42 |
-| [Scale](#scale) | 45 |
-| [The simulation and fuzzing](#the-simulation-and-fuzzing) | 21 |
+| [Scale](#scale) | 46 |
+| [The simulation and fuzzing](#the-simulation-and-fuzzing) | 22 |
 | [Checks from outside, and users' trials](#checks-from-outside-and-users-trials) | 48 |
 | [Tests and their reviews](#tests-and-their-reviews) | 34 |
 | [The code's structure, and its reviews](#the-codes-structure-and-its-reviews) | 15 |
@@ -83,6 +83,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1230 [Why marked tasks started late](1230-why-marked-tasks-started-late.md)
 - 3090 [The debugger's fine rules](3090-the-debuggers-fine-rules.md)
 - 3307 [A reader's claim came too early, or took too long](3307-a-readers-claim-came-at-the-wrong-time.md)
+- 3750 [Each call of an actor has its own step](3750-each-call-has-its-own-step.md)
+- 3752 [`into` an actor whose constructor does not run](3752-into-an-actor-with-no-constructor.md)
+- 3753 [`into` missed what a script's line had another thread launch](3753-into-missed-a-scripts-thread.md)
+- 3756 [A `follow` had two arbiters, or none](3756-a-follow-had-two-arbiters.md)
 
 ## Attach, catch and a session's life
 
@@ -119,6 +123,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3154 [A catch in a wide job](3154-a-catch-in-a-wide-job.md)
 - 3157 [Pauses beside a suspended debugger](3157-pauses-beside-a-suspended-debugger.md)
 - 3305 [`hold=` stopped at the job's edge](3305-hold-stopped-at-the-jobs-edge.md)
+- 3808 [An attach in slices](3808-an-attach-in-slices.md)
 
 ## Holds, timeouts and races
 
@@ -202,6 +207,14 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3306 [A pause stopped a shared actor's clock](3306-a-pause-stopped-a-shared-actors-clock.md)
 - 3308 [Three more waits that no pause held](3308-three-more-waits-that-no-pause-held.md)
 - 3310 [A waiter for a paused task's GPU spent its time elsewhere](3310-a-waiter-for-a-paused-gpu-spent-its-time-elsewhere.md)
+- 3701 [What a hold reaches, a release reaches](3701-what-a-hold-reaches-a-release-reaches.md)
+- 3702 [Production outranks an engineer's pause](3702-production-outranks-an-engineers-pause.md)
+- 3704 [The last two unread seeds](3704-the-last-two-unread-seeds.md)
+- 3705 [A child's timeout below a pause cannot be kept](3705-a-childs-timeout-below-a-pause.md)
+- 3706 [A paused saved job did not hold its submitters' timeouts](3706-a-saved-job-and-its-submitters.md)
+- 3751 [A threaded actor's call took no time during another's pause](3751-a-threaded-call-took-no-time.md)
+- 3805 [A queue's holders hung its node](3805-a-queues-holders-hung-its-node.md)
+- 3810 [A marked line of calls took its square](3810-a-marked-line-of-calls-took-its-square.md)
 
 ## Adoption and second copies
 
@@ -278,6 +291,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3303 [Adopting only what nobody could tell](3303-adopting-only-what-nobody-could-tell.md)
 - 3309 [A wide retry hung the session](3309-a-wide-retry-hung-the-session.md)
 - 3350 [Production read its own bytecode to print a ref](3350-production-read-its-own-bytecode.md)
+- 3559 [A standby duplicated a paused task](3559-a-standby-duplicated-a-paused-task.md)
+- 3700 [Adopting only what is known to be harmless](3700-adopting-only-what-is-known-to-be-harmless.md)
+- 3703 [A producer's items went to the lost attempt](3703-a-producers-items-went-to-the-lost-attempt.md)
+- 3707 [Giving an adopted task its new id failed](3707-an-adopted-tasks-id.md)
 
 ## The tracer and breakpoints
 
@@ -310,6 +327,9 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1460 [A first step ran past its line](1460-a-first-step-ran-past-its-line.md)
 - 2111 [A paused thread ran on in silence](2111-a-paused-thread-ran-on-in-silence.md)
 - 3156 [A logpoint filled its node](3156-a-logpoint-filled-its-node.md)
+- 3754 [A late landing cut the next step short](3754-a-late-landing-cut-the-next-step-short.md)
+- 3755 [Breakpoints and catches that were passed in silence](3755-points-that-were-passed-in-silence.md)
+- 3759 [A logpoint counted a cancelled `await` twice](3759-a-logpoint-counted-a-cancelled-await-twice.md)
 
 ## Looking at values
 
@@ -352,6 +372,11 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3404 [A copy read a torn database, and files that never were](3404-a-copy-read-files-that-never-were.md)
 - 3405 [A copy could not reach PostgreSQL through psycopg 3](3405-a-connect-that-keeps-the-lock.md)
 - 3406 [A record showed an attempt that did not answer](3406-a-record-says-only-what-is-known.md)
+- 3602 [A copy's command saw its end, and a duplicate read twice](3602-a-copys-processes-are-stopped-first.md)
+- 3603 [Four untrue things at a record's stop](3603-four-untrue-things-at-a-stop.md)
+- 3604 [A `rerun` could not check a module whose import connects](3604-a-rerun-checks-a-module-that-connects.md)
+- 3605 [A replay found no named actor](3605-a-replay-found-no-named-actor.md)
+- 3606 [A log dropped its old lines with no mark](3606-a-log-dropped-lines-with-no-mark.md)
 
 ## Front ends and debugged scripts
 
@@ -384,6 +409,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2580 [A breakpoint goes by its statement](2580-a-breakpoint-goes-by-its-statement.md)
 - 3093 [Fine rules of the front ends, records and copies](3093-fine-rules-of-front-ends-records-and-copies.md)
 - 3361 [An editor's envFile was not read as a shell's](3361-an-env-file-was-not-read-as-a-shells.md)
+- 3757 [A breakpoint took a namesake that had been edited too](3757-a-breakpoint-took-an-edited-namesake.md)
+- 3758 [An editor's target goes by its call's text](3758-a-target-goes-by-its-calls-text.md)
 
 ## Scheduling, retries and cancelling
 
@@ -466,6 +493,11 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3155 [A pin holds while its node serves](3155-a-pin-holds-while-its-node-serves.md)
 - 3158 [A retry waited beside an idle node](3158-a-retry-waited-beside-an-idle-node.md)
 - 3304 [A record alone made work special](3304-a-record-alone-made-work-special.md)
+- 3558 [A standby ran a departed client's tasks](3558-a-standby-ran-a-departed-clients-tasks.md)
+- 3654 [A standby for unread tasks](3654-a-standby-for-unread-tasks.md)
+- 3800 [A frozen idle worker is gone round](3800-a-frozen-idle-worker-is-gone-round.md)
+- 3801 [A task started after its deadline, as its node thawed](3801-a-task-started-after-its-deadline.md)
+- 3811 [The oldest jobs after an overload](3811-the-oldest-jobs-after-an-overload.md)
 
 ## Actors and resources
 
@@ -512,6 +544,20 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3503 [A call told its actor nothing of the client's files](3503-a-call-told-its-actor-nothing.md)
 - 3504 [A call's threads lost its labels](3504-a-calls-threads-lost-its-labels.md)
 - 3507 [An actor kept an old class setting](3507-an-actor-kept-an-old-class-setting.md)
+- 3651 [A standby for an actor's refs](3651-a-standby-for-an-actors-refs.md)
+- 3652 [An actor lost the refs that it had found, or was waiting for](3652-refs-that-an-actor-finds.md)
+- 3653 [Three hangs that the new seeds found](3653-three-hangs-that-the-new-seeds-found.md)
+- 3656 [A returned call was lost if its actor shared the task's node](3656-a-returned-call-on-its-actors-node.md)
+- 3657 [A will lacked the refs inside a late argument](3657-a-will-that-was-never-completed.md)
+- 3658 [A new actor started beside its namesake's exit handlers](3658-a-namesake-started-beside-the-exit-handlers.md)
+- 3659 [A task's actors outlived their client](3659-a-tasks-actors-outlived-their-client.md)
+- 3660 [A drain restarted a pinned actor in place](3660-a-drain-restarted-a-pinned-actor-in-place.md)
+- 3662 [A queue's consumer that is killed as it takes an item](3662-a-consumer-that-is-killed.md)
+- 3663 [A call waited for a lender that had forgotten its actor](3663-a-call-waited-for-a-lender-that-had-forgotten.md)
+- 3802 [The oldest demand goes first](3802-the-oldest-demand-goes-first.md)
+- 3806 [Actors that blocked each other](3806-actors-that-blocked-each-other.md)
+- 3901 [One copy of a script in an actor](3901-one-copy-of-a-script-in-an-actor.md)
+- 3902 [A cancel left a queue's call under way](3902-a-cancel-left-a-queues-call-under-way.md)
 
 ## Refs and large values
 
@@ -570,6 +616,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 2924 [A killed client's returned refs, a third time (open)](2924-a-killed-clients-refs-a-third-time.md)
 - 3250 [A file's name mapped another client's value](3250-a-name-that-mapped-anothers-value.md)
 - 3276 [Values filled the whole disk](3276-values-filled-the-disk.md)
+- 3655 [What a saved job's task passes up](3655-what-a-saved-jobs-task-passes-up.md)
+- 3661 [A retry that the last owner missed](3661-a-retry-that-the-last-owner-missed.md)
 
 ## Workers and their processes
 
@@ -612,6 +660,11 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3462 [A killed node's subprocess still runs beside a retry](3462-a-killed-nodes-subprocess-still-runs-beside-a-retry.md)
 - 3500 [An import kept a task's context for later tasks](3500-an-import-kept-a-tasks-context.md)
 - 3502 [A shared task got a neighbour's settings](3502-a-shared-task-got-a-neighbours-settings.md)
+- 3803 [A service that never warmed up](3803-a-service-that-never-warmed-up.md)
+- 3900 [One rule for context variables](3900-one-rule-for-context-variables.md)
+- 3905 [A bound count gave the same numbers](3905-a-bound-count-gave-the-same-numbers.md)
+- 3906 [A module kept a cancelled load](3906-a-module-kept-a-cancelled-load.md)
+- 3909 [Timers, and other differences that stay](3909-timers-and-other-differences-that-stay.md)
 
 ## Memory
 
@@ -702,6 +755,8 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3371 [A global from `sys` failed tasks](3371-float-info-failed-tasks.md)
 - 3506 [Derived definitions lost the script's annotations](3506-derived-definitions-lost-annotations.md)
 - 3508 [Two runs' classes became one](3508-two-runs-classes-became-one.md)
+- 3907 [One class for two runs now raises](3907-one-class-for-two-runs-raises.md)
+- 3908 [A native error's subclass was no TaskError](3908-a-native-errors-subclass-was-no-task-error.md)
 
 ## Code, files and packages
 
@@ -842,6 +897,17 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3455 [A full disk failed jobs that wrote nothing](3455-a-full-disk-failed-jobs-that-wrote-nothing.md)
 - 3456 [A half-removed working folder was used again](3456-a-half-removed-working-dir-was-used-again.md)
 - 3457 [A node used a folder that it might not read](3457-a-node-used-a-folder-that-it-might-not-read.md)
+- 3804 [A hung disk held tasks that use no file](3804-a-hung-disk-held-tasks.md)
+- 3850 [A handler is withheld only on evidence](3850-a-handler-is-withheld-only-on-evidence.md)
+- 3851 [The trial of a statement locked other tables, and saw other sessions' changes](3851-a-trial-locked-other-tables.md)
+- 3852 [A worker leaves a client's folder that has been removed](3852-a-clients-folder-that-is-removed.md)
+- 3853 [A worker's import took the client's socket](3853-an-import-took-the-clients-socket.md)
+- 3854 [An actor's helper was taken for a shared set-up](3854-an-actors-helper-is-no-set-up.md)
+- 3855 [A set-up's fence stayed up](3855-a-set-ups-fence-stayed-up.md)
+- 3856 [Five rows of the known issues, tried again](3856-five-rows-tried-again.md)
+- 3857 [No rule for a node with no fence](3857-no-rule-for-a-node-with-no-fence.md)
+- 3903 [Receipts for a saved job's output](3903-receipts-for-a-saved-jobs-output.md)
+- 3904 [A namesake kept the client's records](3904-a-namesake-kept-the-clients-records.md)
 
 ## Module state
 
@@ -1067,6 +1133,14 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3454 [An old cancel ended the tasks of a retry](3454-an-old-cancel-ended-a-retrys-tasks.md)
 - 3459 [A retry kept the slot that it waited for](3459-a-retry-kept-the-slot-that-it-waited-for.md)
 - 3463 [A retry still runs beside a shared task's thread](3463-a-retry-still-runs-beside-a-shared-tasks-thread.md)
+- 3552 [A join made others late](3552-a-join-made-others-late.md)
+- 3553 [A user's cancel left a saved job running](3553-a-users-cancel-left-a-saved-job-running.md)
+- 3554 [An upgrade failed jobs with actors](3554-an-upgrade-failed-jobs-with-actors.md)
+- 3555 [A saved job's actor did not wait for its node](3555-a-saved-jobs-actor-did-not-wait-for-its-node.md)
+- 3556 [`cancel()` gave `True` though it was not saved](3556-cancel-gave-true-though-it-was-not-saved.md)
+- 3600 [`--code` keeps a value only if it is independent of the edit](3600-a-value-is-kept-only-if-independent.md)
+- 3601 [A fix left the job's options, settings and scripts as they were](3601-more-that-a-fix-left-old.md)
+- 3610 [A client can set a value by its name](3610-a-client-can-set-a-value-by-its-name.md)
 
 ## Restarts, backups and recovery
 
@@ -1212,6 +1286,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3458 [A stalled log had its node evicted](3458-a-stalled-log-had-its-node-evicted.md)
 - 3460 [A restart forgot a silent node](3460-a-restart-forgot-a-silent-node.md)
 - 3461 [Two cancels denied a running job](3461-two-cancels-denied-a-running-job.md)
+- 3550 [Keys are hidden from tasks](3550-keys-are-hidden-from-tasks.md)
+- 3551 [A loopback name opened every interface](3551-a-loopback-name-opened-every-interface.md)
+- 3557 [The web view said what was not so](3557-the-web-view-said-what-was-not-so.md)
+- 3809 [A node that was the first process kept probes' zombies](3809-zombies-of-probes.md)
 
 ## Speed and its measurement
 
@@ -1305,6 +1383,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3000 [The run at full size](3000-the-run-at-full-size.md)
 - 3001 [The manual's earlier figures of scale](3001-the-manuals-earlier-figures-of-scale.md)
 - 3060 [Stops came late on a full voter](3060-stops-on-a-full-voter.md)
+- 3807 [Every request at ten times the width](3807-every-request-at-ten-times-the-width.md)
 
 ## The simulation and fuzzing
 
@@ -1329,6 +1408,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 1032 [A count after moves, deadlines and surviving jobs](1032-a-count-after-the-new-features.md)
 - 1241 [A count on the faster task path](1241-a-count-on-the-faster-task-path.md)
 - 1272 [Actors in the simulation](1272-actors-in-the-simulation.md)
+- 3650 [Tasks and actors that call, in the simulation](3650-tasks-and-actors-that-call-in-the-simulation.md)
 
 ## Checks from outside, and users' trials
 

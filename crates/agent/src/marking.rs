@@ -16,7 +16,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::peer::{ReturnedRef, ReturnedRefState, Run};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
-use hopstep_runtime::view::{executor, workers};
+use hopstep_runtime::view::{executor, objects, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::adoption::{deeds, launches, renaming, siblings, strays, twin_jobs};
@@ -181,6 +181,7 @@ pub(crate) fn set_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Mark
         rt.objects.change_debug(id, |object| object.debug.watch_mut().arbiter = Some(rt.me));
     }
     twin_jobs::tell_leaves_if_submitted(rt, marker.route.session, task);
+    objects::uncover(rt, task);
     change_task(rt, task, |state| state.marker = Some(marker));
 }
 

@@ -82,18 +82,16 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
 fn the_known_seeds_break_no_rule() {
     let known = [
         (2043014988, "other timeouts fire"),
-        (3043003146, "other timeouts fire"),
-        (2043007648, "a wait's timeout stays stopped"),
         (1000100579, "a wait's timeout stays stopped"),
-        (2043008257, "copy stands still"),
-        (4043031000, "fails only for a reason"),
+        (2043005149, "copy stands still"),
         (5042029113, "no wait time out"),
-        (3042054368, "ends within 5 s"),
+        (2043003790, "nothing leaks"),
+        (3043001956, "nothing leaks"),
     ];
     let broken = known.map(|(seed, _)| hopstep_sim::run(seed, false).err().map(|it| it.rule));
     for ((seed, rule), broken) in known.into_iter().zip(broken) {
         let breaks_it = broken.is_some_and(|it| it.contains(rule));
         assert!(breaks_it, "{seed} does not break {rule:?} now: find another, or drop the issue");
     }
-    assert_eq!(broken, [None; 8], "open bug");
+    assert_eq!(broken, [None; 6], "open bug");
 }

@@ -39,7 +39,7 @@ pub mod objects {
     pub use crate::objects::{
         INLINE_BYTES, Object, ObjectMut, Waiter, become_owner, borrow, is_lost, keep, leads_to_lost_ref,
         lend, load_stored, lost_input, release, release_all, replace_unshared, resolve, retain, stop_waiting,
-        take_loan, tell_client, wait_for,
+        take_loan, tell_client, uncover, wait_for,
     };
 }
 

@@ -73,8 +73,8 @@ pub use self::trails::{
     trails_lost_peer,
 };
 pub use self::unread::{
-    cover_some, cover_soon, forget_unread_on, note_covered, note_unread_ended, on_unread_message,
-    report_lost_child, report_lost_input, take_cover, unread_lost_peer,
+    cover_some, cover_soon, forget_unread_on, note_covered, note_uncovered, note_unread_ended,
+    on_unread_message, report_lost_child, report_lost_input, take_cover, unread_lost_peer,
 };
 use crate::agent::Records;
 

@@ -131,6 +131,16 @@ pub fn note_covered(rt: &mut Runtime<impl Host>, task: TaskId, standby: PeerId) 
     }
 }
 
+/// The peer above then reports the loss of this node alone.
+pub fn note_uncovered(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(parent) = rt.owner.get(&task).and_then(|owned| owned.unread_by) else { return };
+    let Some(left) = rt.executor.unread.left.get_mut(&parent) else { return };
+    left.unsafe_ones.push(task);
+    if let Some(above) = left.above.filter(|_| left.told.take().is_some()) {
+        crate::actors::send(rt, above, ActorMessage::Standby(StandbyMessage::Covers(parent, rt.me)));
+    }
+}
+
 fn tell_if_covered(rt: &mut Runtime<impl Host>, parent: Ticket) {
     let Some(mut left) = rt.executor.unread.left.remove(&parent) else { return };
     let is_safe = |task: &mut TaskId| {

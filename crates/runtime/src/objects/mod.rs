@@ -37,7 +37,7 @@ pub use self::pacing::{PIECE_BYTES, takes_piece};
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
 pub use self::standbys::{
     awaits_standby, close_lines, cover, cover_call, forget_line, is_closed, is_only_promised_to,
-    look_at_standbys, on_standby_message, standby_of, stands_by_for, stop_standing_by,
+    look_at_standbys, on_standby_message, standby_of, stands_by_for, stop_standing_by, uncover,
 };
 use self::table::Table;
 pub use self::titles::{

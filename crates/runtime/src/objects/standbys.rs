@@ -437,6 +437,16 @@ fn resign(rt: &mut Runtime<impl Host>, leader: PeerId, id: ObjectId) {
     send(rt, leader, StandbyMessage::Resigns(id));
 }
 
+/// For a task that nobody reads, and that is debugged from now on. Its standby would run it beside a pause.
+pub fn uncover(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let is_covered = |id: &ObjectId| rt.objects.lines.all.get(id).is_some_and(|it| it.standby().is_some());
+    let refs = Vec::from_iter(pending_refs_of(rt, task).filter(is_covered));
+    if refs.iter().any(|id| rt.objects.lines.all[id].is_for_end(*id)) {
+        refs.into_iter().for_each(|id| dismiss(rt, id));
+        executor::note_uncovered(rt, task);
+    }
+}
+
 /// For jobs that are over. Their leaders may not be there to say so.
 pub fn stop_standing_by<H: Host>(rt: &mut Runtime<H>, is_over: impl Fn(&Runtime<H>, &Spec) -> bool) {
     let over = lines_where(rt, |_, line| matches!(line.role, Role::StandsBy(_)) && is_over(rt, &line.spec));

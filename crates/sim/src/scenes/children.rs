@@ -3,6 +3,7 @@
 use std::num::Saturating;
 use std::sync::Arc;
 
+use hopstep_protocol::actors::{ActorMessage, StandbyMessage};
 use hopstep_protocol::debug::{
     AgentMessage, Command, Config, Debug, Elapsed, Guard, GuardNotice, Hold, Marker, Notice, Pace, ProbeId,
     Refusal, SessionRoute, Sole, StepId, SweepTarget, Token,
@@ -781,4 +782,29 @@ fn a_child_goes_up_with_a_value_that_led_to_it_through_a_task_that_has_just_ende
     assert!(
         passed.any(|it| matches!(it, ReturnedRefState::Pending { spec, .. } if spec.call.task == booking))
     );
+}
+
+#[test]
+fn an_unread_child_loses_its_standby_when_a_session_takes_it() {
+    let mut scene = Scene::new();
+    let task = scene.mint.task(1);
+    scene.send_call(call(task), Vec::new(), None);
+    let parent = scene.start();
+    scene.launch(parent, Vec::new());
+    scene.returns(parent, Vec::new());
+    let appointments = |scene: &Scene| {
+        let change = |(_, message): &(PeerId, Message)| match message {
+            Message::Actors(it) => match **it {
+                ActorMessage::Standby(StandbyMessage::Appoint(..)) => 1,
+                ActorMessage::Standby(StandbyMessage::Dismiss(_)) => -1,
+                _ => 0,
+            },
+            _ => 0,
+        };
+        scene.node.host.sent.iter().map(change).sum::<i32>()
+    };
+    assert_eq!(appointments(scene.at(1)), 1);
+    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget::new(JobId(task), false)] };
+    scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(sweep))));
+    assert_eq!(appointments(scene.at(1)), 0);
 }
