@@ -28,10 +28,10 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 | [Saved jobs and their store](#saved-jobs-and-their-store) | 45 |
 | [Restarts, backups and recovery](#restarts-backups-and-recovery) | 87 |
 | [Operating and security](#operating-and-security) | 56 |
-| [Speed and its measurement](#speed-and-its-measurement) | 42 |
+| [Speed and its measurement](#speed-and-its-measurement) | 43 |
 | [Scale](#scale) | 46 |
 | [The simulation and fuzzing](#the-simulation-and-fuzzing) | 22 |
-| [Checks from outside, and users' trials](#checks-from-outside-and-users-trials) | 48 |
+| [Checks from outside, and users' trials](#checks-from-outside-and-users-trials) | 49 |
 | [Tests and their reviews](#tests-and-their-reviews) | 34 |
 | [The code's structure, and its reviews](#the-codes-structure-and-its-reviews) | 15 |
 
@@ -1335,6 +1335,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3101 [Measuring 0.7.0](3101-measuring-0.7.0.md)
 - 3102 [The fine rules of the benchmark](3102-the-fine-rules-of-the-benchmark.md)
 - 3160 [What the fixes cost the Kestrel run](3160-what-the-fixes-cost-the-kestrel-run.md)
+- 3560 [What the later fixes cost the Kestrel run](3560-what-the-later-fixes-cost-the-kestrel-run.md)
 
 ## Scale
 
@@ -1460,6 +1461,7 @@ that was open when it was written: the [known issues](../docs/known-issues.md) s
 - 3089 [Halving the runtime's manual](3089-halving-the-runtime-manual.md)
 - 3120 [A new reader follows the short manual](3120-a-new-reader-follows-the-short-manual.md)
 - 3161 [The testers' scripts after the fixes](3161-the-testers-scripts-after-the-fixes.md)
+- 3561 [What six more testers found](3561-what-six-more-testers-found.md)
 
 ## Tests and their reviews
 
