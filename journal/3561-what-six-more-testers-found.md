@@ -21,7 +21,7 @@ Six scripts still fail, and are in `tests/bugs`. A seventh shows that a set-up w
 
 ## The review of changed tests
 
-A model that wrote none of them read the changed tests. None asserted a wrong answer. Nine could fail by chance, and their margins were widened. Sixteen were looser, and seven of those were made as strict again, four of them only as scripts to run by hand.
+A model that wrote none of them read the changed tests. None asserted a wrong answer. It thought that nine could fail by chance, and seven of those got wider margins. Sixteen were looser, and seven of those were made as strict again, four of them only as scripts to run by hand.
 
 These are still looser:
 
