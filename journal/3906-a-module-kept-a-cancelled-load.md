@@ -12,4 +12,4 @@ Subject: Workers and their processes
 
 **Left.** One that only a library's object holds is not found. A worker with `shares_process` does not leave.
 
-**Test.** `test_a_later_task_never_awaits_a_load_that_anothers_end_has_cancelled`.
+**Test.** `test_a_later_task_never_awaits_a_load_that_anothers_end_has_cancelled`. An older test kept its leftover tasks in a module to see that they were cancelled, and so got a new worker each time. It now notes that from a callback.

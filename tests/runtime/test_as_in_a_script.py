@@ -201,8 +201,11 @@ def test_async_tasks_of_one_process_share_a_loop_and_leave_nothing_running(write
                 return await asyncio.sleep(0, n)
 
         async def fetch_all():
-            assert all(it.cancelled() for it in LEFT)
-            LEFT.append(asyncio.create_task(asyncio.sleep(600)))
+            assert all(it == [True] for it in LEFT)
+            # A worker whose module kept the task itself would leave.
+            LEFT.append(was_cancelled := [])
+            left = asyncio.create_task(asyncio.sleep(600))
+            left.add_done_callback(lambda it: was_cancelled.append(it.cancelled()))
             return sum(await asyncio.gather(*map(fetch, range(5)))), len(LEFT)
         """,
         "fetching.py",
